@@ -5,7 +5,7 @@
 #include "formats/source_record.hpp"
 #include "ops/cli/duties.hpp"
 #include "ops/cli/failure_patience.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 #include "storage/archive/deleter.hpp"
 
 namespace halvard::archive {
@@ -99,8 +99,8 @@ class DeletionTest : public testing::Test, public Site {
 
   /// Whether an export of run 1 from that archive gets them.
   bool gives_late_events(size_t archiver) {
-    recount::History history(instrument, {.archives = {{"archive", disks.at(archiver)}}});
-    recount::Run run = load_run(history, 1, Duration::zero());
+    offline::History history(instrument, {.archives = {{"archive", disks.at(archiver)}}});
+    offline::Run run = load_run(history, 1, Duration::zero());
     SourceIndex source = 0;
     while (instrument.stream_of(source) != kBank) ++source;
     run.summary.late[source] = late_;

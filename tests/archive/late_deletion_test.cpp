@@ -4,7 +4,7 @@
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
 #include "pipeline/deletion/export_cover.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 #include "storage/archive/deletion_summary.hpp"
 
 namespace halvard::archive {
@@ -118,14 +118,14 @@ class AWriteOffAmongDeletedLateEvents : public LateDeletionTest {
       orders.push_back({.begin = pulse, .end = pulse + 1, .given_at = pulse});
     ASSERT_TRUE(give_all(orders).done);
     run = load();
-    recount::update_late(record, run);
+    offline::update_late(record, run);
     run.summary.late[source] = tally;
     run.written_off[kBank] = {{{kOfFirst - 2}, {kOfFirst + 23}}};
   }
 
-  recount::Run load() {
-    history = std::make_unique<recount::History>(
-        instrument, recount::Directories{.archives = {{"archive", disks[0]}}});
+  offline::Run load() {
+    history = std::make_unique<offline::History>(
+        instrument, offline::Directories{.archives = {{"archive", disks[0]}}});
     return load_run(*history, 1, Duration::zero());
   }
 
@@ -151,8 +151,8 @@ class AWriteOffAmongDeletedLateEvents : public LateDeletionTest {
   Record gone;
   LateReach filed;
   LateTally tally;
-  std::unique_ptr<recount::History> history;
-  recount::Run run;
+  std::unique_ptr<offline::History> history;
+  offline::Run run;
   SourceIndex source = 0;
   std::vector<Offset> found;
 };

@@ -25,7 +25,7 @@ TEST(ManyOrders, ReadTheirChunkOnlyAFewTimes) {
   ASSERT_TRUE(site.give_all(orders).done);
   EXPECT_LT(site.disks[0]->bytes_read() - read, 10 * size);
 
-  const recount::History history(site.instrument, {.archives = {{"archive", site.disks[0]}}});
+  const offline::History history(site.instrument, {.archives = {{"archive", site.disks[0]}}});
   for (size_t entry = 0; entry < bank.size(); ++entry) {
     const bool deleted = std::ranges::any_of(orders, [&](const Deletion& order) {
       return order.begin <= pulse_of(entry) && pulse_of(entry) < order.end;

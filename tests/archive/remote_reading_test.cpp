@@ -1,13 +1,13 @@
 #include "archive/site.hpp"
-#include "serve/recount/archiver_links.hpp"
+#include "serve/offline/archiver_links.hpp"
 
 namespace halvard::archive {
 namespace {
 
-using recount::ArchiverLinks;
-using recount::ReadReply;
-using recount::ReadRequest;
-using recount::Wait;
+using offline::ArchiverLinks;
+using offline::ReadReply;
+using offline::ReadRequest;
+using offline::Wait;
 
 class RemoteReading : public testing::Test, public Site {
  protected:
@@ -57,7 +57,7 @@ TEST_F(RemoteReading, GivesEntriesOrTheirDigestsAndNothingOfOtherPaths) {
     if (saved.body.empty()) continue;
     ++bodies;
     EXPECT_EQ(digests[index].body,
-              encode(recount::BodyDigest{{index}, checksum(saved.body.span())}));
+              encode(offline::BodyDigest{{index}, checksum(saved.body.span())}));
   }
   EXPECT_GT(bodies, 0);
   for (const char* stream : {"story/absent", "../streams/story/left", "/elsewhere"}) {

@@ -189,13 +189,13 @@ class Site {
 
   /// From those archives alone, as a power cut would leave them.
   bool recounts_from(RunId id, const std::vector<size_t>& chosen) {
-    recount::Directories directories;
+    offline::Directories directories;
     for (const size_t archiver : chosen)
       directories.archives.push_back({"archive", disks.at(archiver)->after_power_cut(0)});
-    recount::History history(instrument, directories);
-    const recount::Run run = load_run(history, id, Duration::zero());
+    offline::History history(instrument, directories);
+    const offline::Run run = load_run(history, id, Duration::zero());
     const recount::Verdict verdict =
-        compare(instrument, run, count_run(history, run, [](uint64_t) {}));
+        recount::compare(instrument, run, recount::count_run(history, run, [](uint64_t) {}));
     return verdict.equal() && verdict.events == story.events.at(id);
   }
   bool recounts(RunId id, size_t archiver) { return recounts_from(id, {archiver}); }
@@ -218,8 +218,8 @@ class Site {
   }
 
   Deletion order_to_delete(RunId id) {
-    recount::History history(instrument, {.archives = {{"archive", disks[0]}}});
-    const recount::Run run = load_run(history, id, Duration::zero());
+    offline::History history(instrument, {.archives = {{"archive", disks[0]}}});
+    const offline::Run run = load_run(history, id, Duration::zero());
     return {id, run.begin(), run.end(), "ada"};
   }
 

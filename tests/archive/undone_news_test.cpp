@@ -2,13 +2,13 @@
 
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
-#include "serve/recount/late.hpp"
-#include "serve/recount/undone.hpp"
+#include "serve/offline/late.hpp"
+#include "serve/offline/undone.hpp"
 
 namespace halvard::archive {
 namespace {
 
-using recount::Agreement;
+using offline::Agreement;
 
 /// The archives have a run with a late part and a reduction.
 class UndoneNewsTest : public testing::Test, public Site {
@@ -34,9 +34,9 @@ class UndoneNewsTest : public testing::Test, public Site {
     save();
     commit();
     ASSERT_TRUE(trimmed());
-    recount::Directories all;
+    offline::Directories all;
     for (const Disk& disk : disks) all.archives.push_back({"archive", disk});
-    history = std::make_unique<recount::History>(instrument, all);
+    history = std::make_unique<offline::History>(instrument, all);
     run = load_run(*history, 1, Duration::zero());
     update_late(*history, run);
     ASSERT_EQ(run.reductions.size(), 1U);
@@ -44,8 +44,8 @@ class UndoneNewsTest : public testing::Test, public Site {
   }
 
   SourceIndex source = 0;
-  std::unique_ptr<recount::History> history;
-  recount::Run run;
+  std::unique_ptr<offline::History> history;
+  offline::Run run;
 };
 
 TEST_F(UndoneNewsTest, OtherLateEventsAtTheSameOffsetAreToldApart) {

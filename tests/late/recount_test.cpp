@@ -20,7 +20,7 @@ class LateRecount : public testing::Test {
 
   /// For a late part that was given one pixel's event, where the recount finds another's.
   std::vector<std::string> differences(uint32_t folded, uint32_t found, bool unplaced = false) {
-    recount::Run run{.summary = {.plan = {.begin = {10}, .end = Pulse{11}},
+    offline::Run run{.summary = {.plan = {.begin = {10}, .end = Pulse{11}},
                                  .histograms = {{instrument_.settings.histograms[0], {10}, {11}}}}};
     const auto window = std::make_shared<Window>(
         Window{.begin = {10}, .end = {11}, .pulses = {{.pulse = {10}}}, .records_gaps = true});
@@ -72,7 +72,7 @@ TEST_F(LateRecount, AHistogramLacksItsLateEventsFromItsBackfillUntilTheyAreCount
   const std::array batches{
       late::SavedBatch{1, {7}, {10}, {20}, false, one_event(2), window, first},
       late::SavedBatch{1, {8}, {11}, {20}, false, one_event(2), window, later}};
-  recount::Run run{.summary = {.plan = {.begin = {10}, .end = Pulse{12}}}};
+  offline::Run run{.summary = {.plan = {.begin = {10}, .end = Pulse{12}}}};
   LastingTables tables(instrument_);
   late::add_batches(tables, run.summary, batches, run.late, run.late_totals);
 

@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "compute/fold/bins.hpp"
 #include "recount/story.hpp"
-#include "serve/recount/remote_archives.hpp"
+#include "serve/offline/remote_archives.hpp"
 #include "storage/archive/marks.hpp"
 #include "storage/archive/stream_files.hpp"
 #include "storage/log/chain.hpp"
@@ -84,21 +84,21 @@ class RecountTest : public testing::Test {
     return static_cast<size_t>(part * static_cast<double>(entries.size()));
   }
 
-  History history() const {
+  offline::History history() const {
     return {instrument, {{{"log-0", disk}, {"log-1", disk}}, {{"archive", disk}}}};
   }
 
   /// Each look at the right bank's archive calls `grow` first, so no stall lets it fall behind.
-  History history_that_grows(std::function<void()> grow,
-                             std::shared_ptr<RemoteArchives> remote = {}) const {
+  offline::History history_that_grows(std::function<void()> grow,
+                                      std::shared_ptr<offline::RemoteArchives> remote = {}) const {
     const auto watched = std::make_shared<WatchedDisk>(
         disk, archive::stream_directory("archive", "story/right"), std::move(grow));
     return {instrument, {.archives = {{"archive", watched}}, .remote = std::move(remote)}};
   }
 
   Verdict recount(RunId id) {
-    History files = history();
-    const recount::Run run = load_run(files, id, Duration::zero());
+    offline::History files = history();
+    const offline::Run run = offline::load_run(files, id, Duration::zero());
     return compare(instrument, run, count_run(files, run, [](uint64_t) {}));
   }
 
@@ -173,8 +173,8 @@ TEST_F(RecountTest, SurvivesDamagedTablesAndMarks) {
 TEST_F(RecountTest, FollowsEntriesThatMoveToTheArchiveMeanwhile) {
   story.run(10);
   fill_log("log-0", 0, 1);
-  History files = history();
-  const recount::Run run = load_run(files, 1);
+  offline::History files = history();
+  const offline::Run run = offline::load_run(files, 1);
   archive(1);
   for (const store::Path& file : disk->find(".journal")) disk->remove(file);
   EXPECT_TRUE(compare(instrument, run, count_run(files, run, [](uint64_t) {})).equal());
@@ -184,7 +184,8 @@ TEST_F(RecountTest, WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn) {
   story.run(10);
   // It stands still at every other look.
   int looks = 0;
-  History files = history_that_grows([&] { archive(std::min(10, 1 + looks++ / 2) / 10.0); });
+  offline::History files =
+      history_that_grows([&] { archive(std::min(10, 1 + looks++ / 2) / 10.0); });
   const Offset last = story.streams["story/right"].back().offset;
   const auto start = std::chrono::steady_clock::now();
   EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);
@@ -195,11 +196,12 @@ TEST_F(RecountTest, OnSeveralHostsWaitsForAnArchiveThatStandsStillForSeconds) {
   story.run(10);
   archive(0.5);
   int looks = 0;
-  History files = history_that_grows(
+  offline::History files = history_that_grows(
       [&] {
         if (++looks == 20) archive(1);
       },
-      std::make_shared<RemoteArchives>(shell::Network(), std::vector<Address>(), instrument));
+      std::make_shared<offline::RemoteArchives>(shell::Network(), std::vector<Address>(),
+                                                instrument));
   const Offset last = story.streams["story/right"].back().offset;
   const auto start = std::chrono::steady_clock::now();
   EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);
@@ -212,7 +214,7 @@ TEST_F(RecountTest, WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome) {
   story.streams["story/right"].resize(10);
   archive(1);
   ptrdiff_t left = 15;
-  History files = history_that_grows([&] {
+  offline::History files = history_that_grows([&] {
     if (left == 0) return;
     std::this_thread::sleep_for(500ms);
     --left;
@@ -220,7 +222,7 @@ TEST_F(RecountTest, WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome) {
     archive(1);
   });
   const auto start = std::chrono::steady_clock::now();
-  EXPECT_EQ(load_run(files, 1).summary.plan.id, 1);
+  EXPECT_EQ(offline::load_run(files, 1).summary.plan.id, 1);
   EXPECT_GE(std::chrono::steady_clock::now() - start, 7s);
 }
 
@@ -238,12 +240,12 @@ TEST_F(RecountTest, GivesOnlyTheRunsReadings) {
   story.run(3);
   story.idle(2);
   archive(1);
-  History files = history();
-  const recount::Run run = load_run(files, 1);
+  offline::History files = history();
+  const offline::Run run = offline::load_run(files, 1);
   std::vector<uint64_t> pulses;
-  for (const Stretch& stretch :
-       stretches_of(run, static_cast<SourceIndex>(instrument.sources.size() - 1))) {
-    read_stretch(files, run, stretch, [&](const Record& record, const Bytes&) {
+  for (const offline::Stretch& stretch :
+       offline::stretches_of(run, static_cast<SourceIndex>(instrument.sources.size() - 1))) {
+    offline::read_stretch(files, run, stretch, [&](const Record& record, const Bytes&) {
       for (const Reading& reading : record.readings) pulses.push_back(reading.pulse - run.begin());
     });
   }

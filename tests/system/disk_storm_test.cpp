@@ -47,15 +47,16 @@ void cut_the_disks_power(Cluster& cluster, Fired& fired) {
 
 void expect_each_run_on_two_archives(Cluster& cluster) {
   for (const Address& gone : cluster.processes().at("archiver")) {
-    recount::Directories others;
+    offline::Directories others;
     for (const auto& [archiver, disk] : cluster.archive_disks()) {
       if (archiver != gone) others.archives.push_back({"archive", disk->after_power_cut(0)});
     }
-    recount::History history(cluster.instrument(), others);
+    offline::History history(cluster.instrument(), others);
     for (const auto& [id, summary] : cluster.retired()) {
-      const recount::Run run = load_run(history, id, Duration::zero());
-      EXPECT_TRUE(
-          compare(cluster.instrument(), run, count_run(history, run, [](uint64_t) {})).equal())
+      const offline::Run run = load_run(history, id, Duration::zero());
+      EXPECT_TRUE(recount::compare(cluster.instrument(), run,
+                                   recount::count_run(history, run, [](uint64_t) {}))
+                      .equal())
           << "run " << id << " without " << gone;
     }
   }

@@ -138,17 +138,17 @@ std::vector<std::string> Keeper::verdict() {
 }
 
 void Keeper::check_recounts(const Address& left_out, std::vector<std::string>& violations) {
-  recount::Directories others;
+  offline::Directories others;
   for (const auto& [archiver, disk] : cluster_.archive_disks()) {
     if (archiver != left_out) others.archives.push_back({"archive", disk->after_power_cut(0)});
   }
-  recount::History history(cluster_.instrument(), others);
+  offline::History history(cluster_.instrument(), others);
   for (const auto& [id, summary] : cluster_.retired()) {
     const std::string name = fmt::format("run {} without {}", id, left_out);
     try {
-      const recount::Run run = load_run(history, id, Duration::zero());
-      const recount::Verdict verdict =
-          compare(cluster_.instrument(), run, count_run(history, run, [](uint64_t /*events*/) {}));
+      const offline::Run run = load_run(history, id, Duration::zero());
+      const recount::Verdict verdict = recount::compare(
+          cluster_.instrument(), run, recount::count_run(history, run, [](uint64_t /*events*/) {}));
       ++done_["recount"];
       if (!verdict.equal()) violations.push_back(name + ": " + verdict.differences.front());
       if (deleted_.contains(id) && verdict.events > 0) {

@@ -252,21 +252,21 @@ class LastingStorm {
   }
 
   void recount_without(const Hosts& rack) {
-    recount::Directories others;
+    offline::Directories others;
     for (const std::string& host : hosts_.all()) {
       if (rack.contains(host) || lost_.contains(host)) continue;
       others.archives.push_back(
           {"archive", cluster_.archive_disks().at(archiver_on(host))->after_power_cut(0)});
     }
-    recount::History history(cluster_.instrument(), others);
+    offline::History history(cluster_.instrument(), others);
     for (const auto& [id, summary] : cluster_.retired()) {
       if (expiry_ && expiry_->has_let_go(id)) {
         ++outcome_.faults["expired run"];
         continue;
       }
-      const recount::Run run = load_run(history, id, Duration::zero());
-      const recount::Verdict verdict =
-          compare(cluster_.instrument(), run, count_run(history, run, [](uint64_t /*events*/) {}));
+      const offline::Run run = load_run(history, id, Duration::zero());
+      const recount::Verdict verdict = recount::compare(
+          cluster_.instrument(), run, recount::count_run(history, run, [](uint64_t /*events*/) {}));
       ++outcome_.faults["recount"];
       if (!verdict.equal()) fail(fmt::format("run {}: {}", id, verdict.differences.front()));
     }

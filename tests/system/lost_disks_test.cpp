@@ -38,15 +38,15 @@ TEST(EveryDisk, IsLostInTurnUnderLoadAndEveryRunStillRecounts) {
 
   ASSERT_EQ(cluster.retired().size(), cluster.logs().size() + cluster.archive_disks().size());
   for (const Address& gone : cluster.processes().at("archiver")) {
-    recount::Directories others;
+    offline::Directories others;
     for (const auto& [archiver, disk] : cluster.archive_disks()) {
       if (archiver != gone) others.archives.push_back({"archive", disk->after_power_cut(0)});
     }
-    recount::History history(cluster.instrument(), others);
+    offline::History history(cluster.instrument(), others);
     for (const auto& [id, summary] : cluster.retired()) {
-      const recount::Run run = load_run(history, id, Duration::zero());
-      const recount::Verdict verdict =
-          compare(cluster.instrument(), run, count_run(history, run, [](uint64_t) {}));
+      const offline::Run run = load_run(history, id, Duration::zero());
+      const recount::Verdict verdict = recount::compare(
+          cluster.instrument(), run, recount::count_run(history, run, [](uint64_t) {}));
       EXPECT_TRUE(verdict.equal() && verdict.events > 0) << "run " << id << " without " << gone;
     }
   }

@@ -5,7 +5,7 @@
 
 #include "log/lost_runs.hpp"
 #include "pipeline/root/write_off.hpp"
-#include "serve/recount/lost_timing.hpp"
+#include "serve/offline/lost_timing.hpp"
 #include "storage/blobs/messages.hpp"
 #include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
@@ -99,16 +99,16 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
 
   /// What `halvard archive write-off` would order, for timing and all that it takes with it.
   std::vector<WriteOff> orders() {
-    recount::Directories directories;
+    offline::Directories directories;
     for (const auto& [address, disk] : cluster.archive_disks()) {
       directories.archives.push_back({"archive", disk->after_power_cut(0)});
     }
-    const recount::History history(cluster.instrument(), directories);
+    const offline::History history(cluster.instrument(), directories);
     const std::string stream = cluster.instrument().stream_of(kTimingSource);
     Offset end;
     while (end < history.end(stream) && !history.find(stream, end)) ++end;
     EXPECT_GT(end, Offset{});
-    std::vector<WriteOff> all = recount::orders_for_lost_timing(history, {{}, end}, 1, "ada");
+    std::vector<WriteOff> all = offline::orders_for_lost_timing(history, {{}, end}, 1, "ada");
     // The sources' own streams were trimmed at other moments.
     for (WriteOff& order : all) {
       if (order.source != kTimingSource) order.pulses.end = order.pulses.end + 120;

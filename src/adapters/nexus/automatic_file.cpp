@@ -48,7 +48,7 @@ std::optional<Label> held_by(const fs::path& path, const std::string& identity) 
 }
 
 /// Their number cannot tell: a file from before a restore may have as many that were undone.
-bool lacks_newer_late(const Label& file, const recount::Run& run) {
+bool lacks_newer_late(const Label& file, const offline::Run& run) {
   return file.late_ns && *file.late_ns < newest_late_ns(run);
 }
 
@@ -114,7 +114,7 @@ shell::Descriptor lock_replacements_in(const fs::path& folder) {
 
 }  // namespace
 
-AutomaticFile::AutomaticFile(const Instrument& instrument, const recount::Run& run,
+AutomaticFile::AutomaticFile(const Instrument& instrument, const offline::Run& run,
                              bool is_supplement, uint32_t writer)
     : identity_(identity_of(instrument, run)),
       writers_(instrument.processes.exporters),
@@ -150,7 +150,7 @@ fs::path AutomaticFile::publish(const catalogue::Manifest& manifest,
 }
 
 std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
-    const recount::Run& run, const catalogue::Manifest& supplement) const {
+    const offline::Run& run, const catalogue::Manifest& supplement) const {
   catalogue::Manifest first = supplement;
   for (auto& [source, held] : first.sources) {
     if (held.late > 0) return std::nullopt;
@@ -177,7 +177,7 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
   return std::nullopt;
 }
 
-std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const recount::Run& run) const {
+std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const offline::Run& run) const {
   catalogue::Manifest best{.landmark = run.landmark, .host = name_of_this_host()};
   catalogue::HeldEvents all;
   uint64_t most = 0;
@@ -203,7 +203,7 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const recount::R
 }
 
 std::optional<AutomaticFile::Found> AutomaticFile::find_grown(const Instrument& instrument,
-                                                              const recount::Run& run,
+                                                              const offline::Run& run,
                                                               catalogue::Manifest recorded) {
   const std::optional<Label> label = held_by(recorded.path, identity_of(instrument, run));
   const auto has_more = [&recorded](const auto& source) {

@@ -12,7 +12,7 @@ class AutomaticFile {
   using IsUndone = std::function<bool(const std::filesystem::path&)>;
 
   /// Makes its folders. `writer` is an exporter's number.
-  AutomaticFile(const Instrument& instrument, const recount::Run& run, bool is_supplement,
+  AutomaticFile(const Instrument& instrument, const offline::Run& run, bool is_supplement,
                 uint32_t writer);
   /// Removes the partial file, if it is still there.
   ~AutomaticFile();
@@ -36,14 +36,14 @@ class AutomaticFile {
   };
   /// For an empty `supplement`: the run's first file, if that has all the late events which were
   /// deleted. A restore may have undone the record of its being written again.
-  std::optional<Found> find_first_with_all(const recount::Run& run,
+  std::optional<Found> find_first_with_all(const offline::Run& run,
                                            const catalogue::Manifest& supplement) const;
   /// The run's file with the most events, unless none has any. Both parts have its label's numbers,
   /// but the manifest has no late events if the run's newest came after the file.
-  std::optional<Found> find_fullest(const recount::Run& run) const;
+  std::optional<Found> find_fullest(const offline::Run& run) const;
   /// The recorded file as it is now, if it has been written again with more, and a restore has
   /// undone the record of that.
-  static std::optional<Found> find_grown(const Instrument& instrument, const recount::Run& run,
+  static std::optional<Found> find_grown(const Instrument& instrument, const offline::Run& run,
                                          catalogue::Manifest recorded);
 
  private:

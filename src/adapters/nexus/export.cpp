@@ -22,9 +22,9 @@
 #include "model/instrument/tzero.hpp"
 #include "pipeline/frames/late_events.hpp"
 #include "platform/files.hpp"
+#include "serve/offline/entries.hpp"
+#include "serve/offline/every_gap.hpp"
 #include "serve/pictures/unheeded_doubts.hpp"
-#include "serve/recount/entries.hpp"
-#include "serve/recount/every_gap.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -113,7 +113,7 @@ HistogramSpan write_ledger(const Node& entry, const Instrument& instrument, Hist
   return span;
 }
 
-std::string group_name(const recount::Run& run, const HistogramSpec& spec) {
+std::string group_name(const offline::Run& run, const HistogramSpec& spec) {
   const bool rebinned =
       std::ranges::any_of(run.summary.histograms, [&](const HistogramSpan& other) {
         return other.spec.name == spec.name && other.spec.id > spec.id;
@@ -123,7 +123,7 @@ std::string group_name(const recount::Run& run, const HistogramSpec& spec) {
 
 /// Returns the name of its group.
 std::string write_histogram(const Node& parent, const Instrument& instrument,
-                            const recount::Run& run, const HistogramSpan& span,
+                            const offline::Run& run, const HistogramSpan& span,
                             const Counts& totals, const ReductionOrder* order = nullptr) {
   const HistogramSpec& spec = span.spec;
   const HistogramShape shape = shape_of(instrument, spec);
@@ -147,7 +147,7 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
   return data.name();
 }
 
-void note_doubts(const Node& data, const recount::Run& run, const gateway::Summed& summed) {
+void note_doubts(const Node& data, const offline::Run& run, const gateway::Summed& summed) {
   gateway::KnownDoubts known;
   known.add(run.summary);
   const SensorDoubts doubts = known.unheeded_by(summed);
@@ -157,7 +157,7 @@ void note_doubts(const Node& data, const recount::Run& run, const gateway::Summe
 }
 
 /// `trial` has a reduction's own parts.
-std::optional<std::string> note_on_axes(const Instrument& first, const recount::Run& run,
+std::optional<std::string> note_on_axes(const Instrument& first, const offline::Run& run,
                                         const HistogramSpan& span, const Parts& trial = {}) {
   if (!may_pass_over_calibration(span.spec)) return std::nullopt;
   const std::vector<Period> periods = periods_of(run);
@@ -172,7 +172,7 @@ std::optional<std::string> note_on_axes(const Instrument& first, const recount::
 }
 
 void write_histograms(const Node& entry, const Instrument& first, const Instrument& instrument,
-                      const recount::Run& run) {
+                      const offline::Run& run) {
   const Node late = entry.child(kLatePart);
   if (run.late.at) {
     write_tallies(late.add_group("event_tallies", "NXcollection"), run.late_totals.tallies);
@@ -202,7 +202,7 @@ void write_histograms(const Node& entry, const Instrument& first, const Instrume
 
 /// `group` gets the same layout as the entry has for its own histograms.
 void write_reduction(const Node& group, const Instrument& first, const Instrument& instrument,
-                     const recount::Run& run, const ReductionOrder& order,
+                     const offline::Run& run, const ReductionOrder& order,
                      const ReductionResult& result) {
   for (const char* name : {kSources, kBankExposures, kSliceExposures, kLatePart})
     group.add_group(name, "NXcollection");
@@ -240,8 +240,8 @@ void write_reduction(const Node& group, const Instrument& first, const Instrumen
     late.add_text("note", "it lacks some of the run's late events");
 }
 
-void write_reductions(const Node& entry, const Instrument& instrument, recount::History& history,
-                      const recount::Run& run) {
+void write_reductions(const Node& entry, const Instrument& instrument, offline::History& history,
+                      const offline::Run& run) {
   std::optional<Node> all;
   for (const Reduction& reduction : run.reductions) {
     if (!reduction.result_at) continue;
@@ -252,8 +252,8 @@ void write_reductions(const Node& entry, const Instrument& instrument, recount::
     ReductionOrder order;
     ReductionResult result;
     try {
-      order = recount::catalogued_body<ReductionOrder>(history, reduction.order_at);
-      result = recount::catalogued_body<ReductionResult>(history, *reduction.result_at);
+      order = offline::catalogued_body<ReductionOrder>(history, reduction.order_at);
+      result = offline::catalogued_body<ReductionResult>(history, *reduction.result_at);
     } catch (const Error& error) {
       // It can be made again, and must not keep the events from their file.
       spdlog::warn("the reduction '{}' is left out: {}", reduction.spec.name, error.what());
@@ -267,7 +267,7 @@ void write_reductions(const Node& entry, const Instrument& instrument, recount::
 
 /// An outage of timing is no part of the exposure. It counts here as far as both the IDs and the
 /// times passed, since either may leap.
-double duration_of(const recount::Run& run, double hz) {
+double duration_of(const offline::Run& run, double hz) {
   const RunSummary& summary = run.summary;
   const double exposed = static_cast<double>(summary.exposure.periods()) / hz;
   const std::vector<Pulse> pulses = for_pulses<Pulse>(run, &PulseInfo::pulse);
@@ -276,7 +276,7 @@ double duration_of(const recount::Run& run, double hz) {
   return std::max(exposed, std::min(by_ids, log_time(run, summary.end_ns) + 1 / hz));
 }
 
-Node write_entry(const Node& root, const Instrument& instrument, const recount::Run& run) {
+Node write_entry(const Node& root, const Instrument& instrument, const offline::Run& run) {
   const RunSummary& summary = run.summary;
   Node entry =
       root.set("NX_class", "NXroot").set("creator", "Halvard").add_group("entry", "NXentry");
@@ -300,7 +300,7 @@ Node write_entry(const Node& root, const Instrument& instrument, const recount::
   return entry;
 }
 
-WrittenEvents write_file(recount::History& history, const recount::Run& run, const Node& root,
+WrittenEvents write_file(offline::History& history, const offline::Run& run, const Node& root,
                          ExportedEvents which, const ExportProgress& progress) {
   Instrument instrument = described_for(history.instrument(), run);
   const MotorLogs motors(history, run, instrument);
@@ -326,7 +326,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
     monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source],
                                            static_cast<int32_t>(monitors.size() + 1)));
   }
-  write_sources(entry, detectors, monitors, instrument, run, recount::every_gap(history, run));
+  write_sources(entry, detectors, monitors, instrument, run, offline::every_gap(history, run));
   if (which == ExportedEvents::kNone) return {};
   return write_events(entry, detectors, monitors, history, run, which == ExportedEvents::kOnlyLate,
                       progress);
@@ -334,7 +334,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
 
 }  // namespace
 
-catalogue::Manifest export_run(recount::History& history, const recount::Run& run,
+catalogue::Manifest export_run(offline::History& history, const offline::Run& run,
                                const fs::path& file, ExportedEvents which,
                                const ExportProgress& progress) {
   if (fs::exists(file) && !fs::is_regular_file(file)) {
@@ -353,7 +353,7 @@ catalogue::Manifest export_run(recount::History& history, const recount::Run& ru
   return manifest;
 }
 
-catalogue::Manifest export_partial(recount::History& history, const recount::Run& run,
+catalogue::Manifest export_partial(offline::History& history, const offline::Run& run,
                                    const fs::path& partial, ExportedEvents which,
                                    const ExportProgress& progress) {
   const bool with_events = which == ExportedEvents::kAll;
@@ -363,7 +363,7 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
         "and --only-late adds any late events that came since",
         run.summary.plan.id, *run.deleted_by);
   }
-  if (with_events) recount::refuse_if_lost(history.instrument(), run);
+  if (with_events) offline::refuse_if_lost(history.instrument(), run);
   catalogue::Manifest manifest;
   try {
     std::optional<WriteBehind> behind;

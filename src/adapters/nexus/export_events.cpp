@@ -11,7 +11,7 @@
 #include "compute/events/blocks.hpp"
 #include "model/instrument/event_distributor.hpp"
 #include "model/instrument/pixels.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -29,7 +29,7 @@ std::span<const uint32_t> leading_alike(const std::vector<PixelRange>& mask,
 
 class EventWriter {
  public:
-  EventWriter(const Node& entry, recount::History& history, const recount::Run& run,
+  EventWriter(const Node& entry, offline::History& history, const offline::Run& run,
               const ExportProgress& progress)
       : entry_(entry),
         history_(history),
@@ -317,8 +317,8 @@ class EventWriter {
   }
 
   const Node& entry_;
-  recount::History& history_;
-  const recount::Run& run_;
+  offline::History& history_;
+  const offline::Run& run_;
   const ExportProgress& progress_;
   PixelMap pixels_;
   Origins origins_{history_.instrument(), pixels_};
@@ -344,8 +344,8 @@ class EventWriter {
 }  // namespace
 
 WrittenEvents write_events(const Node& entry, const std::vector<Node>& homes,
-                           const std::map<SourceIndex, Node>& monitors, recount::History& history,
-                           const recount::Run& run, bool only_late,
+                           const std::map<SourceIndex, Node>& monitors, offline::History& history,
+                           const offline::Run& run, bool only_late,
                            const ExportProgress& progress) {
   EventWriter writer(entry, history, run, progress);
   const std::vector<SourceSpec>& sources = history.instrument().sources;

@@ -101,7 +101,7 @@ std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node&
   return offsets;
 }
 
-std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run) {
+std::vector<PixelRange> lasting_mask(const Instrument& instrument, const offline::Run& run) {
   if (run.settings.empty()) return instrument.settings.mask;
   std::vector<PixelRange> mask = run.settings.begin()->second.mask;
   for (const auto& [version, settings] : run.settings)

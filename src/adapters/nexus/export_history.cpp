@@ -98,7 +98,7 @@ void write_earlier_pulses(const Node& group, const Window& first) {
 
 }  // namespace
 
-std::vector<Period> periods_of(const recount::Run& run) {
+std::vector<Period> periods_of(const offline::Run& run) {
   std::vector<Period> periods;
   for (const Window& window : run.windows) {
     const Settings& settings = run.settings.at(window.settings_version);
@@ -115,7 +115,7 @@ std::vector<Period> periods_of(const recount::Run& run) {
   return periods;
 }
 
-Instrument described_for(const Instrument& first, const recount::Run& run) {
+Instrument described_for(const Instrument& first, const offline::Run& run) {
   if (run.settings.empty()) return first;
   Instrument instrument = revised(first, run.settings.begin()->second.revision.parts);
   for (const Period& period : periods_of(run)) {
@@ -133,7 +133,7 @@ Instrument described_for(const Instrument& first, const recount::Run& run) {
   return instrument;
 }
 
-void write_history(const Node& history, const Instrument& first, const recount::Run& run,
+void write_history(const Node& history, const Instrument& first, const offline::Run& run,
                    const MotorLogs& motors) {
   const std::vector<Period> periods = periods_of(run);
   const uint64_t described =

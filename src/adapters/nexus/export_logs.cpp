@@ -8,12 +8,12 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/log_times.hpp"
 #include "adapters/nexus/units.hpp"
-#include "serve/recount/run_readings.hpp"
+#include "serve/offline/run_readings.hpp"
 
 namespace halvard::nexus {
 namespace {
 
-Node write_log_times(const Node& log, const recount::Run& run, const std::vector<double>& times) {
+Node write_log_times(const Node& log, const offline::Run& run, const std::vector<double>& times) {
   return log.add("time", times).set("units", "s").set("start", format_time(run.summary.start_ns));
 }
 
@@ -21,7 +21,7 @@ Node write_log_times(const Node& log, const recount::Run& run, const std::vector
 constexpr int64_t kMostListedPeriods = 65'536;
 
 /// Mantid calls a file corrupt if its log has more periods than this group states.
-void write_periods(const Node& entry, const recount::Run& run, int64_t highest) {
+void write_periods(const Node& entry, const offline::Run& run, int64_t highest) {
   const Node group = entry.add_group("periods", "IXperiods");
   group.add_scalar("number", static_cast<int32_t>(highest));
   std::vector<double> charges(highest);
@@ -40,7 +40,7 @@ void write_periods(const Node& entry, const recount::Run& run, int64_t highest) 
   group.add("raw_frames", raw);
 }
 
-void write_pulse_logs(const Node& logs, const recount::Run& run) {
+void write_pulse_logs(const Node& logs, const offline::Run& run) {
   const Node charge = logs.add_group(kChargeLog, "NXlog");
   const Node times =
       write_log_times(charge, run, for_pulses<double>(run, [&](const PulseInfo& pulse) {
@@ -72,7 +72,7 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }
 
-using recount::SensorPoint;
+using offline::SensorPoint;
 
 struct Row {
   double time = 0;
@@ -81,13 +81,13 @@ struct Row {
   Pulse pulse;
 };
 
-std::optional<double> stated_time(const recount::Run& run, const Reading* reading) {
+std::optional<double> stated_time(const offline::Run& run, const Reading* reading) {
   if (reading == nullptr || reading->time_ns == 0) return std::nullopt;
   return log_time(run, reading->time_ns);
 }
 
 /// In order of time. They refer to `points`.
-std::vector<Row> rows_of(const Instrument& instrument, const recount::Run& run,
+std::vector<Row> rows_of(const Instrument& instrument, const offline::Run& run,
                          const std::vector<SensorPoint>& points) {
   std::vector<PointTime> known;
   known.reserve(points.size());
@@ -108,7 +108,7 @@ std::vector<Row> rows_of(const Instrument& instrument, const recount::Run& run,
 }
 
 /// What the log's times and pulses do not tell, if there is anything.
-void write_doubts(const Node& log, const recount::Run& run, const std::vector<Row>& rows) {
+void write_doubts(const Node& log, const offline::Run& run, const std::vector<Row>& rows) {
   std::vector<double> stated;
   std::vector<int32_t> placements;
   std::vector<int64_t> earliest;
@@ -137,7 +137,7 @@ void write_doubts(const Node& log, const recount::Run& run, const std::vector<Ro
   log.add(kLatestPulseLog, latest);
 }
 
-void write_ages(const Node& log, const recount::Run& run, const std::vector<Row>& rows) {
+void write_ages(const Node& log, const offline::Run& run, const std::vector<Row>& rows) {
   std::vector<int64_t> ages;
   for (const auto& [time, reading, pulse] : rows) {
     int64_t age_ns = reading != nullptr ? reading->age_ns : 0;
@@ -165,7 +165,7 @@ void write_texts_and_alarms(const Node& log, const std::vector<Row>& rows) {
 
 /// It has the readings in this unit, and no value from where one ends or the sensor goes on in
 /// another.
-void write_sensor_log(const Node& log, const recount::Run& run, const std::vector<Row>& all,
+void write_sensor_log(const Node& log, const offline::Run& run, const std::vector<Row>& all,
                       const std::string& unit) {
   std::vector<Row> rows;
   std::vector<double> times;
@@ -191,8 +191,8 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
   write_ages(log, run, rows);
 }
 
-void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::History& history,
-                       const recount::Run& run) {
+void write_sensor_logs(const Node& logs, const Instrument& instrument, offline::History& history,
+                       const offline::Run& run) {
   std::map<std::string, std::vector<SensorPoint>> series = sensor_points(history, run);
   std::set<std::pair<std::string, std::string>> other_units;
   for (const SourceSpec& source : instrument.sources) {
@@ -219,11 +219,11 @@ void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::
 
 }  // namespace
 
-double log_time(const recount::Run& run, int64_t time_ns) {
+double log_time(const offline::Run& run, int64_t time_ns) {
   return static_cast<double>(static_cast<long double>(time_ns) - run.summary.start_ns) / 1e9;
 }
 
-int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pulse pulse) {
+int64_t time_of_pulse(const Instrument& instrument, const offline::Run& run, Pulse pulse) {
   const auto first = std::ranges::find_if(
       run.windows, [](const Window& window) { return !window.pulses.empty(); });
   PulseInfo known = first != run.windows.end() ? first->pulses.front()
@@ -241,8 +241,8 @@ int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pul
   return known.time_ns + std::llround(std::clamp(periods * 1e9 / instrument.pulse_hz, -1e18, 1e18));
 }
 
-void write_logs(const Node& entry, const Instrument& instrument, recount::History& history,
-                const recount::Run& run) {
+void write_logs(const Node& entry, const Instrument& instrument, offline::History& history,
+                const offline::Run& run) {
   const Node logs = entry.add_group("DASlogs", "NXcollection");
   write_pulse_logs(logs, run);
   write_sensor_logs(logs, instrument, history, run);

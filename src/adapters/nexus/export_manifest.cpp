@@ -61,17 +61,17 @@ uint64_t checksum_of_file(const std::filesystem::path& file) {
   }
 }
 
-std::string identity_of(const Instrument& instrument, const recount::Run& run) {
+std::string identity_of(const Instrument& instrument, const offline::Run& run) {
   return fmt::format("{:016x}", checksum(encode(std::pair(instrument.name, run.landmark)).span()));
 }
 
-int64_t newest_late_ns(const recount::Run& run) {
+int64_t newest_late_ns(const offline::Run& run) {
   int64_t newest = 0;
   for (const auto& [source, late] : run.late.sources) newest = std::max(newest, late.received_ns);
   return newest;
 }
 
-void write_label(const Node& root, const Instrument& instrument, const recount::Run& run,
+void write_label(const Node& root, const Instrument& instrument, const offline::Run& run,
                  const WrittenEvents& written) {
   root.set(kIdentityLabel, identity_of(instrument, run));
   if (const uint64_t doubts = amount_of_late_doubt(run.summary); doubts > 0)

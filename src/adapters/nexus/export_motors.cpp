@@ -54,7 +54,7 @@ bool MotorLogs::Track::leaves(double value) const {
       steps, [value](const Step& one) { return std::abs(one.value - value) > one.tolerance; });
 }
 
-MotorLogs::MotorLogs(recount::History& history, const recount::Run& run, Instrument& instrument)
+MotorLogs::MotorLogs(offline::History& history, const offline::Run& run, Instrument& instrument)
     : first_(history.instrument()), run_(run) {
   std::optional<uint64_t> version;
   std::vector<NamedMotor> motors = motors_in(instrument);
@@ -66,7 +66,7 @@ MotorLogs::MotorLogs(recount::History& history, const recount::Run& run, Instrum
   if (stretches_.empty()) stretches_.push_back({{run.begin(), run.end()}, motors});
   if (std::ranges::all_of(stretches_, [](const Stretch& one) { return one.motors.empty(); }))
     return;
-  points_ = recount::sensor_points(history, run);
+  points_ = offline::sensor_points(history, run);
   for (const NamedMotor& one : motors_in(instrument)) {
     const Track track = track_of(one, {run.begin(), run.end()});
     if (const Track::Step* const start = track.first())
@@ -80,9 +80,9 @@ MotorLogs::Track MotorLogs::track_of(const NamedMotor& named, PulseRange pulses)
   Track track{{{pulses.begin, NAN, NAN}}};
   const auto found = points_.find(named.name);
   if (found == points_.end()) return track;
-  const std::vector<recount::SensorPoint>& points = found->second;
+  const std::vector<offline::SensorPoint>& points = found->second;
   auto point = std::ranges::upper_bound(
-      points, pulses.begin, {}, [](const recount::SensorPoint& one) { return one.reading.pulse; });
+      points, pulses.begin, {}, [](const offline::SensorPoint& one) { return one.reading.pulse; });
   if (point != points.begin()) --point;
   for (; point != points.end() && point->reading.pulse < pulses.end; ++point) {
     const Reading& reading = point->reading;

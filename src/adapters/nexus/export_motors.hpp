@@ -6,7 +6,7 @@
 
 #include "adapters/nexus/export.hpp"
 #include "model/instrument/motors.hpp"
-#include "serve/recount/run_readings.hpp"
+#include "serve/offline/run_readings.hpp"
 
 namespace halvard::nexus {
 
@@ -32,7 +32,7 @@ class MotorLogs {
   };
 
   /// Puts `instrument` where they were at the run's start. `history` and `run` must outlive it.
-  MotorLogs(recount::History& history, const recount::Run& run, Instrument& instrument);
+  MotorLogs(offline::History& history, const offline::Run& run, Instrument& instrument);
 
   /// Writes how the bank moved from there, and returns what its place depends on.
   std::string write_moves(const Node& transformations, const Bank& bank) const;
@@ -55,9 +55,9 @@ class MotorLogs {
   Node write_log(const Node& parent, Motor::Drives drives, const Track& track) const;
 
   const Instrument& first_;
-  const recount::Run& run_;
+  const offline::Run& run_;
   std::vector<Stretch> stretches_;
-  std::map<std::string, std::vector<recount::SensorPoint>> points_;
+  std::map<std::string, std::vector<offline::SensorPoint>> points_;
 };
 
 }  // namespace halvard::nexus

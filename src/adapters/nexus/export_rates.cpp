@@ -13,7 +13,7 @@ namespace halvard::nexus {
 namespace {
 
 /// The pixels that were counted for only a part of the sum. It is all if the settings are lost.
-std::vector<PixelRange> counted_partly(const Instrument& instrument, const recount::Run& run,
+std::vector<PixelRange> counted_partly(const Instrument& instrument, const offline::Run& run,
                                        const gateway::Summed& summed) {
   if (!gateway::may_count_partly(summed)) return {};
   std::vector<const Settings*> in_force;
@@ -48,7 +48,7 @@ bool write_partly_masked(const Node& data, const Instrument& instrument, const H
 
 }  // namespace
 
-void write_divisor(const Node& data, const Instrument& instrument, const recount::Run& run,
+void write_divisor(const Node& data, const Instrument& instrument, const offline::Run& run,
                    const HistogramSpan& span, const ReductionOrder* order) {
   const HistogramSpec& spec = span.spec;
   const gateway::Summed summed{

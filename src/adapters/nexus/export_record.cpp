@@ -52,7 +52,7 @@ Node add_pulse_rows(const Node& group, const char* name, const PulseRanges& rang
   return group.add(name, ends, {ranges.size(), 2});
 }
 
-PulseRanges pulses_held_by(const recount::Run& run, uint8_t bit) {
+PulseRanges pulses_held_by(const offline::Run& run, uint8_t bit) {
   PulseRanges ranges;
   for (const Window& window : run.windows) {
     for (const PulseInfo& info : window.pulses) {
@@ -62,7 +62,7 @@ PulseRanges pulses_held_by(const recount::Run& run, uint8_t bit) {
   return ranges;
 }
 
-void write_holds(const Node& entry, const recount::Run& run) {
+void write_holds(const Node& entry, const offline::Run& run) {
   const RunSummary& summary = run.summary;
   if (const uint64_t doubtful = summary.exposure.doubtful_pulses; doubtful > 0)
     entry.add_scalar("doubtful_pulses", doubtful);
@@ -102,7 +102,7 @@ void write_means(const Node& logs, const SensorSums& sums) {
 
 }  // namespace
 
-void write_run_record(const Node& entry, const recount::Run& run) {
+void write_run_record(const Node& entry, const offline::Run& run) {
   write_run_fields(entry, run.summary.plan.fields);
   write_holds(entry, run);
   write_means(entry.child("DASlogs"), run.summary.sensors);

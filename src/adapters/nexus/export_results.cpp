@@ -7,7 +7,7 @@
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
-#include "serve/recount/entries.hpp"
+#include "serve/offline/entries.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -49,8 +49,8 @@ void write_result(const Node& data, const Result& result, const ResultValues& va
   if (!names.empty()) data.set_texts("axes", names);
 }
 
-ResultValues values_of_result(recount::History& history, const Result& result) {
-  if (result.at) return recount::catalogued_body<ResultValues>(history, *result.at);
+ResultValues values_of_result(offline::History& history, const Result& result) {
+  if (result.at) return offline::catalogued_body<ResultValues>(history, *result.at);
   ResultColumn number{.unit = result.unit, .values = {result.value}};
   if (result.error) number.errors = {*result.error};
   return {{number}};
@@ -58,7 +58,7 @@ ResultValues values_of_result(recount::History& history, const Result& result) {
 
 }  // namespace
 
-void write_results(const Node& entry, recount::History& history, const recount::Run& run) {
+void write_results(const Node& entry, offline::History& history, const offline::Run& run) {
   if (run.results.by_name.empty()) return;
   const Node all = add_named_group(entry, "results", "NXcollection");
   const RunReach reach(run.summary, run.end());

@@ -3,12 +3,12 @@
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "pipeline/frames/late_events.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 
 namespace halvard::nexus {
 namespace {
 
-PulseRanges not_live_of(const recount::Run& run, SourceIndex source,
+PulseRanges not_live_of(const offline::Run& run, SourceIndex source,
                         const std::vector<RunGap>& gaps) {
   PulseRanges ranges = source < run.not_live.size() ? run.not_live[source] : PulseRanges();
   // Those are missing once the events are deleted.
@@ -54,7 +54,7 @@ void write_bank_exposures(const Node& banks, const Instrument& instrument,
 
 void write_sources(const Node& entry, const std::vector<Node>& detectors,
                    const std::map<SourceIndex, Node>& monitors, const Instrument& instrument,
-                   const recount::Run& run, const std::vector<RunGap>& gaps) {
+                   const offline::Run& run, const std::vector<RunGap>& gaps) {
   const Exposure& exposure = run.summary.exposure;
   const Node sources = entry.child(kSources);
   const std::map<SourceIndex, Omissions> omissions = omissions_of(run.summary);
@@ -82,7 +82,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     const Live live = exposure.of(source);
     write_live(group, live);
     write_tallies(group, exposure.tallies_of(source));
-    group.add_scalar("late", recount::known_late(run, source).events);
+    group.add_scalar("late", offline::known_late(run, source).events);
     group.add_scalar("left_out", live.left_out);
     std::vector<uint32_t> first_ids;
     for (const uint32_t bank : spec.banks) {

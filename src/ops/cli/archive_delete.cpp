@@ -19,8 +19,8 @@
 #include "ops/roles/room_keeper.hpp"
 #include "pipeline/deletion/export_cover.hpp"
 #include "pipeline/deletion/rules.hpp"
-#include "serve/recount/ask_archivers.hpp"
-#include "serve/recount/run_records.hpp"
+#include "serve/offline/ask_archivers.hpp"
+#include "serve/offline/run_records.hpp"
 #include "storage/archive/messages.hpp"
 #include "storage/archive/stream_files.hpp"
 
@@ -357,7 +357,7 @@ class DeleteCommand {
   /// The catalogue lacks the runs of c06fc0c until they are copied from etcd, if that has them.
   void require_every_run() {
     const RunId next = runs_.newest() + 1;
-    recount::History history(instrument_, recount::directories_of(cluster_, instrument_));
+    offline::History history(instrument_, offline::directories_of(cluster_, instrument_));
     // The only run may have ended too lately for the archive to have its mark.
     const Offset frames = next == 1 ? runs_.frame_state().next : Offset{};
     for (const Instant start = env_.now(); history.archived(instrument_.frame_stream()) < frames;
@@ -371,7 +371,7 @@ class DeleteCommand {
       env_.run_for(kProgressPoll);
     }
     // It may have finished only just now.
-    if (recount::marked_totals(history.directories(), instrument_.name, next) &&
+    if (offline::marked_totals(history.directories(), instrument_.name, next) &&
         runs_.newest() < next) {
       throw Error(
           "the archive has a run {} that the list of runs lacks, so its events cannot be told from "
@@ -394,7 +394,7 @@ class DeleteCommand {
   std::map<Address, archive::DeleteReply> ask(const std::vector<Address>& archivers,
                                               const std::vector<Deletion>& deletions) {
     std::map<Address, archive::DeleteReply> replies;
-    for (const auto& [archiver, body] : recount::ask_archivers(
+    for (const auto& [archiver, body] : offline::ask_archivers(
              env_, archivers, Packet::of(archive::DeleteRequest{instrument_.name, deletions}))) {
       if (const auto reply = decode<archive::DeleteReply>(body)) replies[archiver] = *reply;
     }

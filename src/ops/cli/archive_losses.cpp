@@ -13,10 +13,10 @@
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
 #include "pipeline/root/write_off.hpp"
-#include "serve/recount/ask_archivers.hpp"
-#include "serve/recount/late.hpp"
-#include "serve/recount/lost_pulses.hpp"
-#include "serve/recount/lost_timing.hpp"
+#include "serve/offline/ask_archivers.hpp"
+#include "serve/offline/late.hpp"
+#include "serve/offline/lost_pulses.hpp"
+#include "serve/offline/lost_timing.hpp"
 #include "storage/archive/copy_count.hpp"
 #include "storage/archive/messages.hpp"
 #include "storage/log/archiver_order.hpp"
@@ -48,7 +48,7 @@ struct Loss {
   store::OffsetRange entries;
   bool written_off = false;
   /// Unless the stream has nothing of any run.
-  std::optional<recount::LostPulses> pulses;
+  std::optional<offline::LostPulses> pulses;
   /// In a stream that can have late events. The deletion's mark may have its pulse from after the
   /// loss, which then begins earlier than `pulses` says.
   bool follows_deletion = false;
@@ -187,7 +187,7 @@ class Losses {
     for (const Loss& loss : losses_) {
       if (loss.written_off) continue;
       // By this pulse it is forgotten if an earlier history is restored.
-      const Pulse at = loss.pulses.value_or(recount::LostPulses()).closed;
+      const Pulse at = loss.pulses.value_or(offline::LostPulses()).closed;
       archive::Deletion order{kNoRun, at, at, user_name(), loss.stream, loss.entries};
       order.listing = {env_.random() | 1, loss.stream};
       order.listing = listed.try_emplace(loss.stream, order).first->second.listing;
@@ -211,7 +211,7 @@ class Losses {
   enum class LateEvents : uint8_t { kSpared, kLost, kUnknown };
 
   std::map<Address, Bytes> ask(const Packet& request) {
-    return recount::ask_archivers(env_, cluster_.facility.addresses("archiver"), request);
+    return offline::ask_archivers(env_, cluster_.facility.addresses("archiver"), request);
   }
 
   /// Those of which no archiver that answers knows what has left the log.
@@ -273,13 +273,13 @@ class Losses {
       }
     }
     if (losses_.empty()) return;
-    history_.emplace(instrument_, recount::directories_of(cluster_, instrument_, choice.archives));
+    history_.emplace(instrument_, offline::directories_of(cluster_, instrument_, choice.archives));
     history_->refresh();
     for (Loss& loss : losses_) {
       // The frame stream has all that old summaries had.
       if (loss.stream != instrument_.catalogue_stream() &&
           loss.stream != summary_stream(instrument_))
-        loss.pulses = recount::lost_pulses(*history_, loss.stream, loss.entries);
+        loss.pulses = offline::lost_pulses(*history_, loss.stream, loss.entries);
       if (event_source_of(loss) && loss.entries.begin > Offset{}) {
         const auto before = history_->find(loss.stream, loss.entries.begin - 1);
         loss.follows_deletion = before && before->deleted > 0;
@@ -325,17 +325,17 @@ class Losses {
     if (!record) return plan.begin < told.end ? LateEvents::kUnknown : LateEvents::kSpared;
     const auto& open = runs().frame_state().runs;
     if (!record->summary && !open.contains(plan.id)) return LateEvents::kSpared;
-    const recount::Run run{.summary = record->summary ? *record->summary : open.at(plan.id),
+    const offline::Run run{.summary = record->summary ? *record->summary : open.at(plan.id),
                            .late = record->late,
                            .written_off = {{loss.stream, lost_of(loss.stream)}}};
     const auto any_came_from = [&](Pulse begin) {
-      return std::ranges::any_of(recount::known_late(run, *source).came_in,
+      return std::ranges::any_of(offline::known_late(run, *source).came_in,
                                  [&](const PulseRange& came_in) {
                                    return came_in.begin <= told.end && begin <= came_in.end;
                                  });
     };
     if (!run.summary.plan.end || !any_came_from(loss.follows_deletion ? Pulse{} : told.begin) ||
-        !recount::has_lost_late(history_.value(), run, *source)) {
+        !offline::has_lost_late(history_.value(), run, *source)) {
       return LateEvents::kSpared;
     }
     const bool may_be_deleted =
@@ -373,7 +373,7 @@ class Losses {
           ids.insert(plan.id);
       }
       if (loss.stream == instrument_.stream_of(kTimingSource))
-        ids.merge(recount::runs_without_settings(history_.value(), loss.entries, lost_timing()));
+        ids.merge(offline::runs_without_settings(history_.value(), loss.entries, lost_timing()));
     }
     return harmed;
   }
@@ -404,7 +404,7 @@ class Losses {
     for (const Loss& loss : losses_) {
       if (loss.stream == instrument_.stream_of(kTimingSource)) {
         std::ranges::copy(
-            recount::orders_for_lost_timing(*history_, loss.entries, runs().newest(), user_name()),
+            offline::orders_for_lost_timing(*history_, loss.entries, runs().newest(), user_name()),
             std::back_inserter(found));
       }
       std::ranges::copy(orders_for_frames(loss), std::back_inserter(found));
@@ -459,7 +459,7 @@ class Losses {
   /// With `Holding::known_logs`.
   std::map<std::string, size_t> stranded_;
   std::vector<Loss> losses_;
-  std::optional<recount::History> history_;
+  std::optional<offline::History> history_;
   std::optional<KnownRuns> runs_;
   std::optional<LostSettings> settings_;
   std::set<RunId> noted_;

@@ -15,7 +15,7 @@
 #include "pipeline/catalogue/export_note.hpp"
 #include "pipeline/exports/messages.hpp"
 #include "platform/process_setup.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -67,39 +67,39 @@ void give_way_to_frames() {
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kJobNiceness);
 }
 
-std::string why_without_events(const Instrument& instrument, const recount::Run& run) try {
+std::string why_without_events(const Instrument& instrument, const offline::Run& run) try {
   if (run.deleted_by) return fmt::format("they were deleted by {}", *run.deleted_by);
-  recount::refuse_if_lost(instrument, run);
+  offline::refuse_if_lost(instrument, run);
   return {};
 } catch (const Error& loss) {
   return loss.what();
 }
 
 /// A file is not written again for events that it lists already, so its late part must have them.
-void require_late_counted(const recount::Run& run) {
-  if (const uint64_t left = recount::uncounted_late(run.summary, run.late); left > 0)
+void require_late_counted(const offline::Run& run) {
+  if (const uint64_t left = offline::uncounted_late(run.summary, run.late); left > 0)
     throw Error("{} of its late events have yet to be counted", left);
 }
 
 /// The run is read after the file. What comes late only grows, unless a restore takes it back.
 bool has_undone_news(const std::filesystem::path& file, const cluster::Cluster& cluster,
-                     const JobOptions& options, recount::History& history) {
+                     const JobOptions& options, offline::History& history) {
   const std::optional<nexus::Label> label = nexus::read_label(file);
   const auto has_late = [](const auto& source) { return source.second.late > 0; };
   if (!label ||
       (label->doubts == 0 && label->results == 0 && std::ranges::none_of(label->sources, has_late)))
     return false;
-  const recount::Run run = options.load(cluster, history);
+  const offline::Run run = options.load(cluster, history);
   if (label->identity != nexus::identity_of(history.instrument(), run)) return false;
   return label->doubts > amount_of_late_doubt(run.summary) ||
          label->results > run.results.changes ||
          std::ranges::any_of(label->sources, [&run](const auto& source) {
            return source.second.late + source.second.late_deleted >
-                  recount::known_late(run, source.first).events;
+                  offline::known_late(run, source.first).events;
          });
 }
 
-nlohmann::json recount_for_file(recount::History& history, const recount::Run& run) {
+nlohmann::json recount_for_file(offline::History& history, const offline::Run& run) {
   const Instant start = std::chrono::steady_clock::now();
   const recount::Sums sums = recount::count_run(
       history, run, run.summary.histograms, [](uint64_t /*events*/) {}, kMaxJobSumsBytes);
@@ -112,23 +112,23 @@ nlohmann::json recount_for_file(recount::History& history, const recount::Run& r
 /// The file of a deleted run whose record has none, as after a restore.
 std::optional<exports::Outcome> find_forgotten_file(const cluster::Cluster& cluster,
                                                     const JobOptions& options,
-                                                    recount::History& history,
-                                                    const recount::Run& run) {
+                                                    offline::History& history,
+                                                    const offline::Run& run) {
   const nexus::AutomaticFile file(cluster.facility.instrument(options.instrument), run, false,
                                   options.exporter);
   std::optional<nexus::AutomaticFile::Found> found = file.find_fullest(run);
   if (!found) return std::nullopt;
   // Those that are still there go into a supplement, since the file's may be undone ones.
   for (auto& [source, held] : found->manifest.sources) {
-    const uint64_t gone = recount::read_late(history, run, source, [](const auto&... /*batch*/) {});
-    held = {held.events, std::min(held.late, gone), 0, recount::known_late(run, source).reach};
+    const uint64_t gone = offline::read_late(history, run, source, [](const auto&... /*batch*/) {});
+    held = {held.events, std::min(held.late, gone), 0, offline::known_late(run, source).reach};
   }
   return exports::Outcome{.manifest = found->manifest, .found = found->held};
 }
 
 /// A file that cannot be written again stays the run's, so the record must say what it is now.
 std::optional<exports::Outcome> restate_grown_file(const Instrument& instrument,
-                                                   const recount::Run& run) {
+                                                   const offline::Run& run) {
   for (const bool is_supplement : {false, true}) {
     for (const catalogue::Manifest& file : is_supplement ? run.supplements : run.files) {
       const auto found =
@@ -145,13 +145,13 @@ std::optional<exports::Outcome> restate_grown_file(const Instrument& instrument,
 
 exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options,
                                 RunChoice::Saved saved) {
-  recount::History& history = saved.history;
+  offline::History& history = saved.history;
   const auto is_undone = [&](const std::filesystem::path& file) {
     return has_undone_news(file, cluster, options, history);
   };
   const bool renews = !options.instead_of.empty();
   if (renews && !is_undone(options.instead_of)) return {.is_left = true};
-  recount::Run run = options.load(cluster, history);
+  offline::Run run = options.load(cluster, history);
   // They come and go, and a second try must give the same bytes.
   run.reductions.clear();
   const bool is_first = !options.amends && !renews;
@@ -208,7 +208,7 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
 /// Looking at the directories costs a busy disk a gigabyte of reads, so that comes second.
 exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options) {
   if (auto archivers =
-          recount::archivers_of(cluster, cluster.facility.instrument(options.instrument))) {
+          offline::archivers_of(cluster, cluster.facility.instrument(options.instrument))) {
     try {
       return write_run_file(cluster, options, options.open(cluster, std::move(*archivers)));
     } catch (const Error& error) {

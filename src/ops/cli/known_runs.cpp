@@ -2,7 +2,7 @@
 
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
-#include "serve/recount/run_records.hpp"
+#include "serve/offline/run_records.hpp"
 #include "storage/log/record_reader.hpp"
 
 namespace halvard::cli {
@@ -119,7 +119,7 @@ std::optional<RunPlan> KnownRuns::plan_in_timing(RunId run, Pulse earliest) {
 
 std::optional<RunPlan> KnownRuns::plan_in_frames(RunId run) {
   const std::optional<Offset> at =
-      recount::marked_totals(recount::directories_of(cluster_, instrument_), instrument_.name, run);
+      offline::marked_totals(offline::directories_of(cluster_, instrument_), instrument_.name, run);
   std::optional<Commit> commit;
   bool answered = false;
   if (at) {

@@ -19,7 +19,7 @@ constexpr Duration kCountingPatience = 5s;
 }  // namespace
 
 LostSettings::LostSettings(shell::RealEnv& env, const cluster::Cluster& cluster,
-                           recount::History& history, const FrameState& frame_state,
+                           offline::History& history, const FrameState& frame_state,
                            log::Ranges lost)
     : env_(env),
       cluster_(cluster),

@@ -4,7 +4,7 @@
 #include "formats/commands.hpp"
 #include "pipeline/frames/frame_state.hpp"
 #include "platform/real_env.hpp"
-#include "serve/recount/history.hpp"
+#include "serve/offline/history.hpp"
 
 namespace halvard::cli {
 
@@ -13,7 +13,7 @@ namespace halvard::cli {
 class LostSettings {
  public:
   /// The references outlive it. `frame_state` follows the frames while `env` runs.
-  LostSettings(shell::RealEnv& env, const cluster::Cluster& cluster, recount::History& history,
+  LostSettings(shell::RealEnv& env, const cluster::Cluster& cluster, offline::History& history,
                const FrameState& frame_state, log::Ranges lost);
 
   /// Whether those in force lack anything.
@@ -41,7 +41,7 @@ class LostSettings {
 
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
-  recount::History& history_;
+  offline::History& history_;
   const Instrument& instrument_;
   const FrameState& frame_state_;
   log::Ranges lost_;

@@ -14,8 +14,8 @@
 #include "ops/cli/user_name.hpp"
 #include "pipeline/catalogue/export_note.hpp"
 #include "sdk/client/api.hpp"
-#include "serve/recount/late.hpp"
-#include "serve/recount/run_records.hpp"
+#include "serve/offline/late.hpp"
+#include "serve/offline/run_records.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -47,7 +47,7 @@ struct ExportOptions : RunChoice {
 };
 
 void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
-                 const Instrument& instrument, const recount::Run& run,
+                 const Instrument& instrument, const offline::Run& run,
                  const catalogue::Manifest& manifest) {
   nlohmann::json text = catalogue::note_of(instrument, manifest);
   text["by"] = user_name();
@@ -59,9 +59,9 @@ void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
 }
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options,
-               recount::History& history) {
-  recount::Run run = options.load(cluster, history);
-  recount::judge_by_used_runs(history, run.results);
+               offline::History& history) {
+  offline::Run run = options.load(cluster, history);
+  offline::judge_by_used_runs(history, run.results);
   const std::atomic<bool>& interrupted = catch_interrupts();
   using enum nexus::ExportedEvents;
   const auto which = options.no_events ? kNone : (options.only_late ? kOnlyLate : kAll);
@@ -91,7 +91,7 @@ int export_run(const cluster::Cluster& cluster, const ExportOptions& options,
         total - on_time, total));
   }
   if (late > 0) fmt::print("{} of them came late, and are apart from the banks' events\n", late);
-  if (const uint64_t lacking = recount::uncounted_late(run.summary, run.late); lacking > 0)
+  if (const uint64_t lacking = offline::uncounted_late(run.summary, run.late); lacking > 0)
     note(fmt::format("its late part lacks {} events that have yet to be counted", lacking));
   if (!options.no_events) note_export(cluster, options, history.instrument(), run, manifest);
   return 0;
@@ -113,7 +113,7 @@ Action define_export(CLI::App& command) {
   return [options, load = options->define_cluster(command)] {
     const cluster::Cluster cluster = load();
     return options->read_saved(
-        cluster, [&](recount::History& history) { return export_run(cluster, *options, history); });
+        cluster, [&](offline::History& history) { return export_run(cluster, *options, history); });
   };
 }
 

@@ -10,7 +10,7 @@
 #include "ops/cli/progress_bar.hpp"
 #include "ops/cli/run_choice.hpp"
 #include "ops/cli/verdict_note.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -19,7 +19,7 @@ struct RecountArguments : RunChoice {
   bool json = false;
 };
 
-recount::Sums count(recount::History& history, const recount::Run& run) {
+recount::Sums count(offline::History& history, const offline::Run& run) {
   ProgressBar bar;
   return recount::count_run(history, run, [&](uint64_t events) {
     bar.show(events, run.totals.tallies.saved, fmt::format("{} events recounted", events));
@@ -27,16 +27,17 @@ recount::Sums count(recount::History& history, const recount::Run& run) {
 }
 
 /// Adds what it finds to `verdict`, and returns their names.
-std::vector<std::string> check_reductions(recount::History& history, const recount::Run& run,
+std::vector<std::string> check_reductions(offline::History& history, const offline::Run& run,
                                           recount::Verdict& verdict) {
   std::vector<std::string> names;
   ProgressBar bar;
   for (const Reduction& reduction : run.reductions) {
     if (!reduction.result_at) continue;
     const std::string& name = names.emplace_back(reduction.spec.name);
-    const recount::Verdict own = check_reduction(history, run, reduction, [&](uint64_t events) {
-      bar.show(events, run.totals.tallies.saved, fmt::format("reduction {}", name));
-    });
+    const recount::Verdict own =
+        recount::check_reduction(history, run, reduction, [&](uint64_t events) {
+          bar.show(events, run.totals.tallies.saved, fmt::format("reduction {}", name));
+        });
     verdict.bins += own.bins;
     verdict.different_bins += own.different_bins;
     std::ranges::copy(own.differences, std::back_inserter(verdict.differences));
@@ -59,11 +60,11 @@ void print(const RecountArguments& options, const recount::Verdict& verdict, dou
 }
 
 int recount_run(const cluster::Cluster& cluster, const RecountArguments& options, Instant start,
-                recount::History& history) {
-  const recount::Run run = options.find(cluster, history);
-  recount::Run with_late = run;
+                offline::History& history) {
+  const offline::Run run = options.find(cluster, history);
+  offline::Run with_late = run;
   auto counting_late = std::async(std::launch::async, [&] {
-    recount::await_late(history, with_late);
+    offline::await_late(history, with_late);
     return recount::count_late(history, with_late);
   });
   const recount::Sums sums = count(history, run);
@@ -102,7 +103,7 @@ Action define_recount(CLI::App& command) {
   return [options, load = options->define_cluster(command)] {
     const cluster::Cluster cluster = load();
     const Instant start = std::chrono::steady_clock::now();
-    return options->read_saved(cluster, [&](recount::History& history) {
+    return options->read_saved(cluster, [&](offline::History& history) {
       return recount_run(cluster, *options, start, history);
     });
   };

@@ -11,9 +11,9 @@
 #include "ops/cli/cluster_option.hpp"
 #include "pipeline/catalogue/export_note.hpp"
 #include "platform/cores.hpp"
-#include "serve/recount/archived_instrument.hpp"
-#include "serve/recount/late.hpp"
-#include "serve/recount/undone.hpp"
+#include "serve/offline/archived_instrument.hpp"
+#include "serve/offline/late.hpp"
+#include "serve/offline/undone.hpp"
 #include "storage/store/host_budgets.hpp"
 
 namespace halvard::cli {
@@ -29,7 +29,7 @@ catalogue::Record with_late_counted(catalogue::Operator& runs, const RunSummary&
   catalogue::Record record = runs.find(finished.plan.id);
   const RunSummary& summary = record.summary ? *record.summary : finished;
   uint64_t fewest = UINT64_MAX;
-  while (const uint64_t left = recount::uncounted_late(summary, record.late)) {
+  while (const uint64_t left = offline::uncounted_late(summary, record.late)) {
     const Instant now = std::chrono::steady_clock::now();
     if (left < fewest) progressed_at = now;
     fewest = std::min(fewest, left);
@@ -78,42 +78,42 @@ std::function<cluster::Cluster()> RunChoice::define_cluster(CLI::App& command) c
 }
 
 RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster) const {
-  return open(cluster, recount::directories_of(cluster, cluster.facility.instrument(instrument),
-                                               archives, recount::Wait::kForAllButOne));
+  return open(cluster, offline::directories_of(cluster, cluster.facility.instrument(instrument),
+                                               archives, offline::Wait::kForAllButOne));
 }
 
 RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster,
-                                 recount::Directories directories) const {
+                                 offline::Directories directories) const {
   store::join_host({.data = cluster.data,
                     .standing = store::Standing::kSpare,
                     .spare_cores = store::spare_part_of(shell::usable_cores())});
-  const auto described = recount::archived_instrument(cluster, instrument, archives, directories);
+  const auto described = offline::archived_instrument(cluster, instrument, archives, directories);
   return {described, {*described, std::move(directories)}};
 }
 
 int RunChoice::read_saved(const cluster::Cluster& cluster,
-                          const std::function<int(recount::History&)>& read) const {
+                          const std::function<int(offline::History&)>& read) const {
   Saved saved = open(cluster);
   while (true) {
-    const size_t known = recount::count_deletions(saved.history, run);
+    const size_t known = offline::count_deletions(saved.history, run);
     try {
       return read(saved.history);
     } catch (const Error&) {
       saved.history.refresh();
-      if (recount::count_deletions(saved.history, run) <= known) throw;
+      if (offline::count_deletions(saved.history, run) <= known) throw;
     }
   }
 }
 
-recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
-  recount::Run loaded = find(cluster, history);
-  recount::await_late(history, loaded);
+offline::Run RunChoice::load(const cluster::Cluster& cluster, offline::History& history) const {
+  offline::Run loaded = find(cluster, history);
+  offline::await_late(history, loaded);
   return loaded;
 }
 
 // The files trail the cluster, and after a restore they may still have an undone run of that
 // number. So the cluster is asked before they are read, and again afterwards.
-recount::Run RunChoice::find(const cluster::Cluster& cluster, recount::History& history) const {
+offline::Run RunChoice::find(const cluster::Cluster& cluster, offline::History& history) const {
   catalogue::Record listed;
   bool answers = archives.empty();
   const auto ask = [&](const std::function<catalogue::Record(catalogue::Operator&)>& question) {
@@ -129,18 +129,18 @@ recount::Run RunChoice::find(const cluster::Cluster& cluster, recount::History& 
   // Only the log can tell then.
   if (answers && !listed.summary) history.refresh();
   while (true) {
-    recount::Run loaded = recount::load_run(history, run, recount::kRunPatience, listed.summary);
+    offline::Run loaded = offline::load_run(history, run, offline::kRunPatience, listed.summary);
     ask([&](catalogue::Operator& runs) { return with_late_counted(runs, loaded.summary); });
     if (listed.summary && !loaded.is(*listed.summary)) continue;
     // The cluster was asked last, so what only the files have was undone by a restore.
-    if (!listed.summary && !listed.late.at) recount::update_late(history, loaded);
-    recount::update_late(listed, loaded);
+    if (!listed.summary && !listed.late.at) offline::update_late(history, loaded);
+    offline::update_late(listed, loaded);
     return loaded;
   }
 }
 
 void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,
-                     const recount::Run* read,
+                     const offline::Run* read,
                      const std::function<void(catalogue::Record&)>& also) const {
   use_catalogue(cluster, instrument, "the list of runs will not show this",
                 [&](catalogue::Operator& runs, Env& env) {

@@ -5,7 +5,7 @@
 #include "cluster/access/cluster.hpp"
 #include "ops/cli/command.hpp"
 #include "pipeline/catalogue/entry.hpp"
-#include "serve/recount/run.hpp"
+#include "serve/offline/run.hpp"
 
 namespace halvard::cli {
 
@@ -37,27 +37,27 @@ struct RunChoice {
   /// The run's streams, with the description that they were saved under.
   struct Saved {
     std::shared_ptr<const Instrument> instrument;
-    recount::History history;
+    offline::History history;
   };
   Saved open(const cluster::Cluster& cluster) const;
-  Saved open(const cluster::Cluster& cluster, recount::Directories directories) const;
+  Saved open(const cluster::Cluster& cluster, offline::Directories directories) const;
 
   /// Opens the streams for `read`, and returns its result. If that fails and a deletion of the run
   /// has come meanwhile, it begins again, and so meets the run as deleted and not as damaged.
   int read_saved(const cluster::Cluster& cluster,
-                 const std::function<int(recount::History&)>& read) const;
+                 const std::function<int(offline::History&)>& read) const;
 
   /// The run, with its late part and all the late events that are known by now.
-  recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
+  offline::Run load(const cluster::Cluster& cluster, offline::History& history) const;
 
-  /// The first half of `load`. `recount::await_late` is the second.
-  recount::Run find(const cluster::Cluster& cluster, recount::History& history) const;
+  /// The first half of `load`. `offline::await_late` is the second.
+  offline::Run find(const cluster::Cluster& cluster, offline::History& history) const;
 
   /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
   /// there is nobody to tell. With `read`, it is saved only if the cluster's run is that one.
   /// `also` may change more of the run's record.
   void note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,
-            const recount::Run* read,
+            const offline::Run* read,
             const std::function<void(catalogue::Record&)>& also = {}) const;
 };
 

@@ -2,9 +2,9 @@
 // sources' own streams and with none of the reducers' code, which goes by the frames.
 
 #include "model/instrument/motors.hpp"
-#include "serve/recount/entries.hpp"
+#include "serve/offline/entries.hpp"
+#include "serve/offline/run_readings.hpp"
 #include "serve/recount/recount.hpp"
-#include "serve/recount/run_readings.hpp"
 #include "serve/recount/run_rivals.hpp"
 
 namespace halvard::recount {
@@ -12,15 +12,16 @@ namespace {
 
 class Filter {
  public:
-  Filter(History& history, const Run& run, const PulseFilter& filter) : filter_(filter) {
+  Filter(offline::History& history, const offline::Run& run, const PulseFilter& filter)
+      : filter_(filter) {
     if (filter.sensors.empty()) return;
-    points_ = sensor_points(history, run);
+    points_ = offline::sensor_points(history, run);
     rivals_ = {history, run};
   }
 
   bool passes(Pulse pulse) {
     const auto holds = [&](const SensorRange& range) {
-      const double value = value_in(points_[range.sensor], pulse);
+      const double value = offline::value_in(points_[range.sensor], pulse);
       const auto [low, high] = rivals_.around(value, range.sensor, pulse);
       return low >= range.low && high < range.high;
     };
@@ -29,11 +30,11 @@ class Filter {
 
  private:
   const PulseFilter& filter_;
-  std::map<std::string, std::vector<SensorPoint>> points_;
+  std::map<std::string, std::vector<offline::SensorPoint>> points_;
   RunRivals rivals_;
 };
 
-void veto_anew(Run& run, const ReductionOrder& order, Filter& filter) {
+void veto_anew(offline::Run& run, const ReductionOrder& order, Filter& filter) {
   const uint64_t before_run =
       filter.passes(run.begin()) ? run.windows.front().earlier.vetoed : ~0ULL;
   for (Window& window : run.windows) {
@@ -51,7 +52,7 @@ void veto_anew(Run& run, const ReductionOrder& order, Filter& filter) {
   }
 }
 
-void apply_to_settings(const Instrument& first, const ReductionOrder& order, Run& run) {
+void apply_to_settings(const Instrument& first, const ReductionOrder& order, offline::Run& run) {
   for (auto& [version, settings] : run.settings) {
     settings.mask = order.mask.value_or(settings.mask);
     if (order.parts.empty()) continue;
@@ -62,7 +63,7 @@ void apply_to_settings(const Instrument& first, const ReductionOrder& order, Run
   }
 }
 
-void place_lagging(History& history, const HistogramSpec& spec, Run& run) {
+void place_lagging(offline::History& history, const HistogramSpec& spec, offline::Run& run) {
   std::map<uint64_t, std::vector<NamedMotor>> motors;
   for (const auto& [version, settings] : run.settings) {
     const Instrument described = revised(history.instrument(), settings.revision.parts);
@@ -72,13 +73,13 @@ void place_lagging(History& history, const HistogramSpec& spec, Run& run) {
     }
   }
   if (motors.empty()) return;
-  auto points = sensor_points(history, run);
+  auto points = offline::sensor_points(history, run);
   for (const Window& window : run.windows) {
     for (uint64_t index = 0; index < std::max<size_t>(window.pulses.size(), 1); ++index) {
       const Pulse pulse = window.begin + index;
       std::map<std::string, double> positions;
       for (const auto& [name, source, motor] : motors[window.settings_version]) {
-        const double reading = value_in(points[name], pulse);
+        const double reading = offline::value_in(points[name], pulse);
         if (std::abs(reading - motor.position) <= motor.tolerance) continue;
         if (can_follow(motor, reading)) positions[name] = reading;
       }
@@ -94,10 +95,11 @@ void place_lagging(History& history, const HistogramSpec& spec, Run& run) {
 
 }  // namespace
 
-Verdict check_reduction(History& history, Run run, const Reduction& reduction,
+Verdict check_reduction(offline::History& history, offline::Run run, const Reduction& reduction,
                         const Progress& progress) {
-  const auto order = catalogued_body<ReductionOrder>(history, reduction.order_at);
-  const auto result = catalogued_body<ReductionResult>(history, reduction.result_at.value());
+  const auto order = offline::catalogued_body<ReductionOrder>(history, reduction.order_at);
+  const auto result =
+      offline::catalogued_body<ReductionResult>(history, reduction.result_at.value());
   run.late_rivals = result.late_rivals;
   Filter filter(history, run, order.filter);
   apply_to_settings(history.instrument(), order, run);

@@ -16,7 +16,7 @@ constexpr double kChargeTolerance = 1e-9;
 
 class Comparison {
  public:
-  Comparison(const Instrument& instrument, const Run& run, const Sums& sums,
+  Comparison(const Instrument& instrument, const offline::Run& run, const Sums& sums,
              const Counts& committed)
       : instrument_(instrument), run_(run), sums_(sums), committed_(committed) {}
 
@@ -225,7 +225,7 @@ class Comparison {
   }
 
   const Instrument& instrument_;
-  const Run& run_;
+  const offline::Run& run_;
   const Sums& sums_;
   const Counts& committed_;
   Totals totals_;
@@ -234,7 +234,7 @@ class Comparison {
 
 }  // namespace
 
-Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+Verdict compare(const Instrument& instrument, const offline::Run& run, const Sums& sums,
                 const std::optional<LateSums>& late) {
   Verdict verdict = Comparison(instrument, run, sums, run.totals).judge();
   if (!late) return verdict;
@@ -246,7 +246,7 @@ Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
   return verdict;
 }
 
-Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+Verdict compare(const Instrument& instrument, const offline::Run& run, const Sums& sums,
                 const std::optional<LateSums>& late, const ReductionResult& result) {
   const std::string name = "reduction " + run.summary.histograms.front().spec.name;
   Verdict verdict = Comparison(instrument, run, sums, result.counts)

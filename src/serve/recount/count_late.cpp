@@ -1,11 +1,12 @@
 #include "base/error.hpp"
-#include "serve/recount/late.hpp"
+#include "serve/offline/late.hpp"
 #include "serve/recount/pulse_slices.hpp"
 #include "serve/recount/recount.hpp"
 
 namespace halvard::recount {
 
-std::optional<LateSums> count_late(History& history, const Run& run, const LatePart& part) {
+std::optional<LateSums> count_late(offline::History& history, const offline::Run& run,
+                                   const LatePart& part) {
   if (run.summary.late.empty() && run.late.sources.empty()) return std::nullopt;
   const Instrument& instrument = history.instrument();
   Rules rules{run.summary.histograms};
@@ -33,7 +34,7 @@ std::optional<LateSums> count_late(History& history, const Run& run, const LateP
       if (record.unplaced) facts = {facts.pulse, facts.settings_version, false, true};
       counter.count(source, facts, blocks, late.sums);
     };
-    if (read_late(history, run, source, count) > 0) {
+    if (offline::read_late(history, run, source, count) > 0) {
       throw Error("the raw events of run {} were deleted {}", run.summary.plan.id,
                   run.deleted_by ? "by " + *run.deleted_by : "meanwhile");
     }

@@ -3,9 +3,9 @@
 #include "base/error.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "platform/real_env.hpp"
+#include "serve/offline/remote_archives.hpp"
 #include "serve/recount/pulse_slices.hpp"
 #include "serve/recount/recount.hpp"
-#include "serve/recount/remote_archives.hpp"
 #include "serve/recount/remote_count.hpp"
 
 namespace halvard::recount {
@@ -18,7 +18,7 @@ constexpr double kRemoteStretchEvents = 64e6;
 constexpr Duration kShowEvery = 100ms;
 
 /// Those with any of the events.
-std::vector<RunningArchiver> counting_archivers(const RemoteArchives& remote,
+std::vector<RunningArchiver> counting_archivers(const offline::RemoteArchives& remote,
                                                 const Instrument& instrument) {
   std::set<std::string> sources;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
@@ -39,8 +39,8 @@ std::vector<RunningArchiver> counting_archivers(const RemoteArchives& remote,
 
 class RunCount {
  public:
-  RunCount(History& history, const Run& run, const PulseSlices& slices, Rules rules,
-           const Progress& progress, uint64_t max_sums_bytes)
+  RunCount(offline::History& history, const offline::Run& run, const PulseSlices& slices,
+           Rules rules, const Progress& progress, uint64_t max_sums_bytes)
       : history_(history),
         instrument_(history.instrument()),
         run_(run),
@@ -50,7 +50,7 @@ class RunCount {
         here_(counter_, max_sums_bytes, [this] { attend(); }),
         total_(counter_.zero()),
         announced_(instrument_.sources.size()) {
-    const std::shared_ptr<RemoteArchives>& archives = history.directories().remote;
+    const std::shared_ptr<offline::RemoteArchives>& archives = history.directories().remote;
     if (!archives) return;
     env_.emplace("recount", archives->network());
     remote_.emplace(*env_, counting_archivers(*archives, instrument_),
@@ -60,7 +60,7 @@ class RunCount {
 
   Sums count() {
     // The archivers count one section while the records of the next are read.
-    for (const std::vector<Stretch>& section : sections()) {
+    for (const std::vector<offline::Stretch>& section : sections()) {
       const std::vector<PieceList> lists = list_pieces(section);
       if (remote_) {
         await_archivers();
@@ -95,14 +95,15 @@ class RunCount {
   }
 
   /// Each has a part of every source, so that every archiver has work.
-  std::vector<std::vector<Stretch>> sections() const {
+  std::vector<std::vector<offline::Stretch>> sections() const {
     uint64_t records = 0;
     for (const auto& [begin, end] : run_.entries) records += end - begin;
-    std::vector<std::vector<Stretch>> all(1 + records / kSectionRecords);
+    std::vector<std::vector<offline::Stretch>> all(1 + records / kSectionRecords);
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       if (!instrument_.sources[source].has_events()) continue;
-      const std::vector<Stretch> stretches =
-          remote_ ? stretches_of(run_, source, kRemoteStretchEvents) : stretches_of(run_, source);
+      const std::vector<offline::Stretch> stretches =
+          remote_ ? offline::stretches_of(run_, source, kRemoteStretchEvents)
+                  : offline::stretches_of(run_, source);
       for (size_t index = 0; index < stretches.size(); ++index) {
         all[index * all.size() / stretches.size()].push_back(stretches[index]);
       }
@@ -114,11 +115,11 @@ class RunCount {
 
   /// Returns the pieces that the records list. What they hold themselves is listed too if archivers
   /// are to count, and is otherwise counted.
-  std::vector<PieceList> list_pieces(const std::vector<Stretch>& section) {
+  std::vector<PieceList> list_pieces(const std::vector<offline::Stretch>& section) {
     std::vector<ByStream> listed(section.size());
     here_.for_each(section.size(), [&](size_t task, Sums& sums) {
       const SourceIndex source = section[task].source;
-      read_stretch(
+      offline::read_stretch(
           history_, run_, section[task],
           [&](const Record& record, const Bytes& blocks) {
             take(source, record, blocks, sums, listed[task]);
@@ -126,7 +127,7 @@ class RunCount {
           [&](const Record& record, const Bytes& /*late*/) {
             sums.add_gaps(source, record.gaps_at, record.gaps);
           },
-          remote_ ? Detail::kDigest : Detail::kWhole);
+          remote_ ? offline::Detail::kDigest : offline::Detail::kWhole);
     });
     std::vector<PieceList> lists;
     std::map<std::string, size_t> places;
@@ -150,7 +151,8 @@ class RunCount {
       listed.try_emplace(under, PieceList{source}).first->second.pieces.push_back(piece);
     };
     if (!blocks.empty() && remote_) {
-      const BodyDigest body = decode<BodyDigest>(blocks).value_or(BodyDigest());
+      const offline::BodyDigest body =
+          decode<offline::BodyDigest>(blocks).value_or(offline::BodyDigest());
       const auto count = static_cast<uint32_t>(1 + record.events / events::kBlockEvents);
       list(stream, {body.offset, {}, body.hash, count, facts});
     } else if (!blocks.empty()) {
@@ -180,14 +182,14 @@ class RunCount {
           });
       for (const PieceList& wrong : lists) {
         if (!pieces::is_stripe(wrong.stripe))
-          refuse_piece(wrong.stripe, wrong.pieces.front().number);
+          offline::refuse_piece(wrong.stripe, wrong.pieces.front().number);
       }
     }
   }
 
-  History& history_;
+  offline::History& history_;
   const Instrument& instrument_;
-  const Run& run_;
+  const offline::Run& run_;
   const PulseSlices& slices_;
   const Progress& progress_;
   Counter counter_;
@@ -203,7 +205,7 @@ class RunCount {
 
 }  // namespace
 
-PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
+PulseFacts facts_of(const offline::Run& run, SourceIndex source, Pulse pulse) {
   const Window& window = run.window_of(pulse);
   const auto placed = run.placed.find(window.pulses.empty() ? window.begin : pulse);
   return {pulse,
@@ -217,9 +219,10 @@ PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
           window.counts_out_of_band};
 }
 
-Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
-               const Progress& progress, uint64_t max_sums_bytes) {
-  refuse_if_lost(history.instrument(), run);
+Sums count_run(offline::History& history, const offline::Run& run,
+               std::vector<HistogramSpan> histograms, const Progress& progress,
+               uint64_t max_sums_bytes) {
+  offline::refuse_if_lost(history.instrument(), run);
   // Even if it had none: the records of when its sources were live went with them.
   if (run.deleted_by) {
     throw Error("the raw events of run {} were deleted by {}", run.summary.plan.id,

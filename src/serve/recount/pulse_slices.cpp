@@ -6,7 +6,7 @@
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/slicing.hpp"
-#include "serve/recount/every_gap.hpp"
+#include "serve/offline/every_gap.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -27,7 +27,8 @@ double one_of(ValueRange values, const Axis& axis) {
 
 }  // namespace
 
-PulseSlices::PulseSlices(History& history, const Run& run, std::vector<HistogramSpan> histograms)
+PulseSlices::PulseSlices(offline::History& history, const offline::Run& run,
+                         std::vector<HistogramSpan> histograms)
     : instrument_(history.instrument()), run_(run), histograms_(std::move(histograms)) {
   for (size_t index = 0; index < histograms_.size(); ++index) {
     const HistogramSpec& spec = histograms_[index].spec;
@@ -36,9 +37,9 @@ PulseSlices::PulseSlices(History& history, const Run& run, std::vector<Histogram
       patience_[index] = is_live ? waiting_pulses(instrument_, spec) : UINT64_MAX;
   }
   if (patience_.empty()) return;
-  points_ = sensor_points(history, run);
+  points_ = offline::sensor_points(history, run);
   rivals_ = {history, run};
-  visit_last_frames(history, run, [this](const Frame& frame) {
+  offline::visit_last_frames(history, run, [this](const Frame& frame) {
     if (!frame.waited.empty()) waited_[frame.window.begin] = frame.waited;
   });
   for (const auto& [version, settings] : run.settings) {
@@ -67,7 +68,7 @@ ValueRange PulseSlices::reading_at(const std::string& sensor, Pulse pulse,
                         waited->second.at(sensor) > patience;
   const auto points = points_.find(sensor);
   if (too_late || points == points_.end()) return kAnyValue;
-  return rivals_.around(value_in(points->second, pulse), sensor, pulse);
+  return rivals_.around(offline::value_in(points->second, pulse), sensor, pulse);
 }
 
 std::map<HistogramId, double> PulseSlices::sorted(Pulse pulse) const {

@@ -3,8 +3,8 @@
 // Which slice each of a run's pulses belongs in, from its sensors' own records. Like the counter,
 // it shares no code with the live path.
 
+#include "serve/offline/run_readings.hpp"
 #include "serve/recount/counter.hpp"
-#include "serve/recount/run_readings.hpp"
 #include "serve/recount/run_rivals.hpp"
 
 namespace halvard::recount {
@@ -12,7 +12,8 @@ namespace halvard::recount {
 class PulseSlices {
  public:
   /// Both references outlive it.
-  PulseSlices(History& history, const Run& run, std::vector<HistogramSpan> histograms);
+  PulseSlices(offline::History& history, const offline::Run& run,
+              std::vector<HistogramSpan> histograms);
 
   /// Those histograms, and after them the ones that count each monitor by slice.
   std::vector<HistogramSpan> with_monitors() const;
@@ -27,11 +28,11 @@ class PulseSlices {
   std::vector<Exposure> exposures_of(const HistogramSpan& span, const Sums& sums) const;
 
   const Instrument& instrument_;
-  const Run& run_;
+  const offline::Run& run_;
   std::vector<HistogramSpan> histograms_;
   /// By place among those, the `waiting_pulses` of each that awaits sensors.
   std::map<size_t, uint64_t> patience_;
-  std::map<std::string, std::vector<SensorPoint>> points_;
+  std::map<std::string, std::vector<offline::SensorPoint>> points_;
   RunRivals rivals_;
   /// By the first pulse of the window, as in its last frame.
   std::map<Pulse, std::map<std::string, uint64_t>> waited_;

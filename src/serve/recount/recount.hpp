@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "serve/offline/run.hpp"
 #include "serve/recount/counter.hpp"
-#include "serve/recount/run.hpp"
 
 namespace halvard::recount {
 
@@ -17,14 +17,16 @@ inline constexpr uint64_t kMaxSumsBytes = uint64_t{2} << 30;
 /// Counts the run's raw events into any histograms. If archivers run on other hosts, those that
 /// hold the pieces count them, and this machine's cores count what none has. Throws `Error` if any
 /// events cannot be read.
-Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
-               const Progress& progress, uint64_t max_sums_bytes = kMaxSumsBytes);
+Sums count_run(offline::History& history, const offline::Run& run,
+               std::vector<HistogramSpan> histograms, const Progress& progress,
+               uint64_t max_sums_bytes = kMaxSumsBytes);
 /// Into those that it was recorded with.
-inline Sums count_run(History& history, const Run& run, const Progress& progress) {
+inline Sums count_run(offline::History& history, const offline::Run& run,
+                      const Progress& progress) {
   return count_run(history, run, run.summary.histograms, progress);
 }
 
-PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse);
+PulseFacts facts_of(const offline::Run& run, SourceIndex source, Pulse pulse);
 
 struct LateSums {
   /// Of the late events that the run's late part says that it has.
@@ -34,8 +36,9 @@ struct LateSums {
 };
 
 /// Counts the run's late events on this thread, as far as `part` has them. Nothing if it has none.
-std::optional<LateSums> count_late(History& history, const Run& run, const LatePart& part);
-inline std::optional<LateSums> count_late(History& history, const Run& run) {
+std::optional<LateSums> count_late(offline::History& history, const offline::Run& run,
+                                   const LatePart& part);
+inline std::optional<LateSums> count_late(offline::History& history, const offline::Run& run) {
   return count_late(history, run, run.late);
 }
 
@@ -52,14 +55,14 @@ struct Verdict {
 };
 
 /// Compares every bin and tally, and the pulses and charge, with those that the root committed.
-Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+Verdict compare(const Instrument& instrument, const offline::Run& run, const Sums& sums,
                 const std::optional<LateSums>& late = {});
 /// The same for a reduction. `run` has only its histogram, and the pulses that pass its filter.
-Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+Verdict compare(const Instrument& instrument, const offline::Run& run, const Sums& sums,
                 const std::optional<LateSums>& late, const ReductionResult& result);
 
 /// Counts the run's raw events as a reduction that is done was to, and compares.
-Verdict check_reduction(History& history, Run run, const Reduction& reduction,
+Verdict check_reduction(offline::History& history, offline::Run run, const Reduction& reduction,
                         const Progress& progress);
 
 }  // namespace halvard::recount

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "serve/recount/every_gap.hpp"
+#include "serve/offline/every_gap.hpp"
 
 namespace halvard::recount {
 
@@ -12,7 +12,7 @@ namespace halvard::recount {
 class RunRivals {
  public:
   RunRivals() = default;
-  RunRivals(History& history, const Run& run) {
+  RunRivals(offline::History& history, const offline::Run& run) {
     for (auto [name, later] : run.late_rivals) {
       for (const Window& window : run.windows) {
         if (Rivals own = later.take_before(window.end); !own.empty())
@@ -20,7 +20,7 @@ class RunRivals {
       }
     }
     if (run.summary.sensor_doubts.empty()) return;
-    visit_last_frames(history, run, [this](const Frame& frame) {
+    offline::visit_last_frames(history, run, [this](const Frame& frame) {
       for (const auto& [name, own] : frame.rivals) by_window_end_[frame.window.end][name].add(own);
     });
   }

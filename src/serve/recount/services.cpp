@@ -1,7 +1,7 @@
 #include "serve/recount/services.hpp"
 
+#include "serve/offline/read_service.hpp"
 #include "serve/recount/count_service.hpp"
-#include "serve/recount/read_service.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -16,11 +16,12 @@ class Services final : public archive::OfflineService {
         reducing_(std::move(reducing)) {}
 
   bool serves(MessageType first) const override {
-    return first == SurveyRequest::kType || first == CountRules::kType || reducing_->serves(first);
+    return first == offline::SurveyRequest::kType || first == CountRules::kType ||
+           reducing_->serves(first);
   }
 
   void adopt(std::unique_ptr<Link> link, const Message& first) override {
-    if (first.type == SurveyRequest::kType) return reading_.adopt(std::move(link), first);
+    if (first.type == offline::SurveyRequest::kType) return reading_.adopt(std::move(link), first);
     if (reducing_->serves(first.type)) return reducing_->adopt(std::move(link), first);
     counting_.adopt(std::move(link), first);
   }
@@ -32,7 +33,7 @@ class Services final : public archive::OfflineService {
   }
 
  private:
-  ReadService reading_;
+  offline::ReadService reading_;
   CountService counting_;
   std::unique_ptr<archive::OfflineService> reducing_;
 };
