@@ -26,7 +26,7 @@ Every value already carried its dependence on each count, so one function, `Inpu
 
 My first error was the first-order one, scaled as the value is. That is 19% too large at μ = 10. Scaling it twice is right to 5% from μ = 5 on.
 
-Nothing is unbiased for 1/μ as μ goes to 0, so a reference that has under 5 counts in many cells gets a note.
+Nothing is unbiased for 1/μ as μ goes to 0, so [such cells have no value](#cells-without-a-value).
 
 **Above 1,000 counts the quotient is left plain.** The bias is then under 0.1%, and people compare such curves digit by digit with those of other programs. The test against esssans still agrees to 1e-9.
 The step at the limit is a thirtieth of the error there.
@@ -63,6 +63,41 @@ Within a pool, the incident spectrum shares the flux among the bins. A cell's te
 - A reference of 40 counts less a background of 30 gave 0.49 of the truth, with 43% of cells within two errors, and no note. The note went by raw counts, and now goes by the net divisor's error. Scaling the error twice took it to 0
   as the divisor became all noise, so the second factor stops at 0.8, and 66% are within two errors. That ratio is still low, as the note says.
 - With 400 counts over a Maxwellian, the last pool reached from 5.7 to 10 Å, and cells at its end had half their true value. A pool that spans over a quarter of its wavelength now gets a note that names it.
+
+## Cells without a value
+
+Those two notes left biased numbers in the curve. There were four ways to end that, tried on 500 counts over a reference of 40 less a background of 30, and on a ladder of stronger ones.
+
+| option | what it gives |
+| --- | --- |
+| Voinov's estimator, or its exact twin for two Poisson counts: the sum over k of m! n! / ((m − k)! (n + k + 1)!) | It is unbiased only if every cell keeps its value, even one whose net reference is negative. Those get huge values, and in the Gaussian form the variance is infinite. It was rejected on paper. |
+| No value under a limit on the cell's own divisor | The cells that are left had lucky draws. With a limit of 3 counts and a mean of 5 they are 16% low, where no limit leaves 3.4%. |
+| That sum, with a seeded lottery for which cells have a value, and each term weighed by the odds | Summed exactly over both counts, the bias is under 1.5% from 50 less 30 on, and 13% in the 2% of cells that are left at 40 less 30. But at 60 less 30 the values spread by 71%, since a few are huge, and only 76% are within two errors. |
+| **The neighbours decide** | Their noise is not the cell's, so the choice biases nothing, and Beale's estimator is used only where it is good. |
+
+The weaker side's four cells must have a mean of 2.5 errors for plain counts, and 4.5 if the noise is all background. With a background of 30, and 20,000 cells for each row:
+
+| net reference | cells with a value | their bias | stated over true error |
+| --- | --- | --- | --- |
+| 10, 18 and 23 | under 0.01% | | |
+| 34 | 2% | −2.7% | 1.38 |
+| 40 | 22% | −1.0% | 1.22 |
+| 53 | 95% | −0.1% | 1.09 |
+| 102 | 99.98% | 0.0% | 1.02 |
+
+Backgrounds of 0, 1, 5 and 3,000 are alike. A peak, a dip and a curve's only cell have no neighbours like them, so they go by their own counts. No estimator is unbiased behind a sharp limit: the mean of 1/μ needs
+the draws below it. Those just above it are raised to make up for that, which ends most of the bias. A lone cell over a background of 30, in 4,000 draws:
+
+| net reference | 10 | 20 | 30 | 40 | 50 | 60 | 80 | 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| draws with a value | 0 | 0.3% | 3% | 14% | 40% | 67% | 96% | 99.9% |
+| their bias | | −40% | −27% | −11% | −0.6% | +2.0% | +2.3% | +0.6% |
+
+What is left is in the draws that were lucky by two errors or more, and those look just like honest draws of a stronger reference. A lone plain reference with a mean of 3 has a value in 59% of draws, 18% low with a larger error. From 5 on it is within 4%.
+
+**A transmission.** A cell has no value if it takes its pools so unevenly that a threefold step within them could put it off by 3%. That is scaled down for pools under 15% wide, to nothing at 3%.
+My first limit, only pools over a quarter wide, left a cell beside such a step 22% low at 1 count a bin. The next weighed each pool by its measured transmission, and so chose the cells whose whole pools had come out high: they were 9 to 13% low,
+even far from the step. The choice now uses the incident flux alone. At 5 counts a bin, the cells beside the step are 5 to 6% off, which is about a quarter of their error, and the others under 2.5%.
 
 ## A sharp edge within a bin
 

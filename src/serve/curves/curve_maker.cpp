@@ -8,6 +8,7 @@
 #include "serve/api/describe.hpp"
 #include "serve/curves/notes.hpp"
 #include "serve/curves/rates.hpp"
+#include "serve/curves/weak_divisors.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -153,19 +154,30 @@ class CurveMaker {
     }
   }
 
-  Uncertain at(uint32_t row, uint32_t column) {
+  Uncertain background_at(uint32_t row, uint32_t column) {
+    Uncertain background = background_.at(row, column);
+    background.scale(recipe_.background_scale * all_.pixels_over_backgrounds.value_or(1));
+    return background;
+  }
+
+  /// Adds the cell's reference to `references`, if there is one.
+  Uncertain at(uint32_t row, uint32_t column, const Uncertain& background,
+               std::vector<CellDivisor>& references) {
     Uncertain value = sample_.at(row, column);
-    value.add(background_.at(row, column),
-              -recipe_.background_scale * all_.pixels_over_backgrounds.value_or(1));
-    if (!all_.reference.empty()) {
-      Uncertain reference = reference_.at(row, column);
-      reference.add(reference_background_.at(row, column), -1);
-      if (reference.value > 0 && inputs_.counts_in(reference) < kTooFewCounts - 0.5)
-        over_few_ += static_cast<double>(own_.counts[size_t{row} * own_.tile.columns + column]);
-      value = inputs_.quotient(std::move(value), reference);
-    }
+    value.add(background, -1);
     value.scale(recipe_.scale / recipe_.thickness_cm.value_or(1));
-    return value;
+    if (all_.reference.empty()) return value;
+    Uncertain reference = reference_.at(row, column);
+    const Uncertain taken = reference_background_.at(row, column);
+    reference.add(taken, -1);
+    references.push_back(CellDivisor::of(value, reference, taken, inputs_));
+    return inputs_.quotient(std::move(value), reference);
+  }
+
+  /// `divisors` are of the last cells that were appended.
+  void drop_weak_of(std::span<const CellDivisor> divisors) {
+    weak_cells_ += drop_weak(divisors, std::span(curve_.values).last(divisors.size()),
+                             std::span(curve_.errors).last(divisors.size()));
   }
 
   void append(const Uncertain& value) {
@@ -175,9 +187,13 @@ class CurveMaker {
   }
 
   void fill() {
+    std::vector<CellDivisor> line;
     for (uint32_t row = 0; row < own_.tile.rows; ++row) {
-      for (uint32_t column = 0; column < own_.tile.columns; ++column) append(at(row, column));
+      for (uint32_t column = 0; column < own_.tile.columns; ++column)
+        append(at(row, column, background_at(row, column), line));
+      if (own_.tile.columns > 1) drop_weak_of(std::exchange(line, {}));
     }
+    drop_weak_of(line);
   }
 
   uint32_t row_of_period(uint64_t period) const {
@@ -194,14 +210,28 @@ class CurveMaker {
   void fill_asymmetry() {
     const uint32_t up = row_of_period(recipe_.asymmetry[0]);
     const uint32_t down = row_of_period(recipe_.asymmetry[1]);
+    std::vector<CellDivisor> of_up;
+    std::vector<CellDivisor> of_down;
+    std::vector<CellDivisor> sums;
     for (uint32_t column = 0; column < own_.tile.columns; ++column) {
-      Uncertain difference = at(up, column);
+      Uncertain taken = background_at(up, column);
+      const Uncertain other_taken = background_at(down, column);
+      Uncertain difference = at(up, column, taken, of_up);
       Uncertain sum = difference;
-      const Uncertain other = at(down, column);
+      const Uncertain other = at(down, column, other_taken, of_down);
       difference.add(other, -1);
       sum.add(other);
+      // Without a background the sum is of plain counts, and the difference is a part of it.
+      if (!all_.background.empty()) {
+        taken.add(other_taken);
+        taken.scale(recipe_.scale / recipe_.thickness_cm.value_or(1));
+        CellDivisor& whole = sums.emplace_back(CellDivisor::of(difference, sum, taken, inputs_));
+        // The background is then in other units than the sum.
+        if (!all_.reference.empty()) whole.of_background = 1;
+      }
       append(inputs_.quotient(std::move(difference), sum));
     }
+    for (const auto* line : {&of_up, &of_down, &sums}) drop_weak_of(*line);
     curve_.axes.erase(curve_.axes.begin());
   }
 
@@ -248,12 +278,15 @@ class CurveMaker {
         extent.name(std::ranges::any_of(all_.late_left_out,
                                         [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
-    std::vector<std::string> notes =
-        notes_on(first_, all_, find_acceptance_, pixel_notes, over_few_);
+    std::vector<std::string> notes = notes_on(first_, all_, find_acceptance_, pixel_notes);
+    if (weak_cells_ > 0) notes.push_back(note_on_weak(weak_cells_));
+    size_t in_wide = 0;
     for (const Rates* term : {&sample_, &background_, &reference_, &reference_background_}) {
       if (term->sharp_edges().cells > 0) notes.push_back(note_on(term->sharp_edges()));
       if (term->hidden_edges().cells > 0) notes.push_back(note_on_hidden(term->hidden_edges()));
+      in_wide = std::max(in_wide, term->cells_in_wide());
     }
+    if (in_wide > 0) notes.push_back(note_on_wide(in_wide));
     curve_.origin.update({{"recipe", Json::parse(recipe_.text)}, {"notes", notes}});
   }
 
@@ -268,8 +301,7 @@ class CurveMaker {
   Rates reference_;
   Rates reference_background_;
   Curve curve_;
-  /// The sample's counts in the cells whose reference has too few.
-  double over_few_ = 0;
+  size_t weak_cells_ = 0;
 };
 
 }  // namespace

@@ -16,10 +16,6 @@ namespace {
 /// Of a monitor's neutrons.
 constexpr double kNegligiblePart = 0.001;
 constexpr double kMostLacking = 0.1;
-/// A reference with a mean of 6 counts has under 5 in so many cells, and a bias of 1.5%.
-constexpr double kMostOverFewCounts = 0.28;
-/// Of the longest wavelength over the shortest. A transmission changes little within this.
-constexpr double kWidestStretch = 1.25;
 constexpr ptrdiff_t kMaxListedParts = 8;
 
 std::string listed(const std::set<std::string>& parts) {
@@ -58,7 +54,7 @@ class Noter {
         find_acceptance_(find_acceptance),
         own_(all.sample.front().detectors) {}
 
-  std::vector<std::string> notes(PixelNotes& pixel_notes, double over_few) {
+  std::vector<std::string> notes(PixelNotes& pixel_notes) {
     for (const auto& [run, late] : all_.late_left_out) {
       if (late) {
         add("Run {} has late events that this leaves out ({}). The part 'all' has them.", run,
@@ -88,7 +84,6 @@ class Noter {
           "them.",
           *ratio);
     }
-    note_few_counts(over_few);
     return std::move(notes_);
   }
 
@@ -113,14 +108,6 @@ class Noter {
     add("In {}, each cell has a slice with nothing to divide by, as when a monitor or a bank was "
         "not live for it. Ask for more rows or columns, or for other slices.",
         when(counted));
-  }
-
-  /// Each cell is weighed by the sample's counts, so that a few at the ends of an axis get no note.
-  void note_few_counts(double over_few) {
-    if (over_few <= kMostOverFewCounts * total_of(own_)) return;
-    add("The reference has the error of under {} counts in the cells of {:.0f}% of the sample's. A "
-        "ratio by so few is too low on average, so ask for fewer columns or rows.",
-        kTooFewCounts, 100 * over_few / total_of(own_));
   }
 
   void note_shared_events(const Counted& counted) {
@@ -184,7 +171,6 @@ class Noter {
     note_wrapping(one, all_.empty_beam ? all_.empty_beam->before : flux);
     if (!all_.empty_beam) return;
     const std::vector<Stretch> stretches = stretches_of(one, *all_.empty_beam);
-    note_wide_stretch(stretches, flux);
     note_unmeasured(stretches, flux, all_.empty_beam->after);
     if (one.transmission) return note_unmeasured(stretches, flux, one.transmission->before);
     note_unmeasured(stretches, all_.empty_beam->before, all_.empty_beam->after);
@@ -193,25 +179,6 @@ class Noter {
           "wavelength is taken from all pulses of '{}'.",
           when(flux), flux.spec.name);
     }
-  }
-
-  void note_wide_stretch(const std::vector<Stretch>& stretches, const Counted& flux) {
-    const std::vector<double> edges = bin_edges(flux.spec.axis.value());
-    const std::vector<uint64_t>& incident = all_.empty_beam.value().before.counts;
-    std::pair<double, double> widest{1, kWidestStretch};
-    bool is_wide = false;
-    for (auto [begin, end] : stretches) {
-      while (begin < end && incident[begin] == 0) ++begin;
-      while (begin < end && incident[end - 1] == 0) --end;
-      if (end - begin < 2 || edges[end] * widest.first <= edges[begin] * widest.second) continue;
-      widest = {edges[begin], edges[end]};
-      is_wide = true;
-    }
-    if (!is_wide) return;
-    add("The monitors have so few counts that {} has one transmission for as much as {:.3g} to "
-        "{:.3g} "
-        "angstrom. Cells that have only a part of that may be off.",
-        when(flux), widest.first, widest.second);
   }
 
   /// `below` is the monitor that a transmission divides by.
@@ -238,9 +205,22 @@ class Noter {
 }  // namespace
 
 std::vector<std::string> notes_on(const Instrument& first, const Ingredients& all,
-                                  const FindAcceptance& find_acceptance, PixelNotes& pixel_notes,
-                                  double over_few) {
-  return Noter(first, all, find_acceptance).notes(pixel_notes, over_few);
+                                  const FindAcceptance& find_acceptance, PixelNotes& pixel_notes) {
+  return Noter(first, all, find_acceptance).notes(pixel_notes);
+}
+
+std::string note_on_weak(size_t cells) {
+  return fmt::format(
+      "What some cells ({}) are divided by, less its background, has too few counts for a ratio "
+      "without bias, so they have no value. Ask for fewer columns or rows, or count for longer.",
+      cells);
+}
+
+std::string note_on_wide(size_t cells) {
+  return fmt::format(
+      "The monitors have so few counts that a wide range of wavelengths has one transmission. "
+      "Cells that have only a part of it ({}) have no value, so count the empty beam for longer.",
+      cells);
 }
 
 std::string note_on(const SharpEdges& sharp) {

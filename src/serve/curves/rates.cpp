@@ -1,5 +1,6 @@
 #include "serve/curves/rates.hpp"
 
+#include "model/instrument/histogram.hpp"
 #include "model/instrument/revision.hpp"
 
 namespace halvard::gateway {
@@ -125,8 +126,21 @@ std::vector<Flux> flux_of(const Measurement& one, const std::optional<MonitorPai
                           Inputs& inputs) {
   const Counted& own = one.flux.value();
   if (!empty_beam) return {{{0, own.counts.size()}, &own, inputs.of_counts(own)}};
-  return one.transmission ? by_other_runs_transmission(one, *empty_beam, inputs)
-                          : by_own_transmission(one, *empty_beam, inputs);
+  std::vector<Flux> all = one.transmission ? by_other_runs_transmission(one, *empty_beam, inputs)
+                                           : by_own_transmission(one, *empty_beam, inputs);
+  const std::vector<double> edges = bin_edges(own.spec.axis.value());
+  for (Flux& flux : all) flux.coarseness = flux.bins.coarseness(empty_beam->before, edges);
+  return all;
+}
+
+/// What a cell's exposure would be off by, at most, if the transmission fell from one and a half
+/// times its mean to half of it within the stretch. It is 0 if the cell has all bins alike.
+double unevenness(const Flux& flux, std::span<const double> solid_angles, double taken) {
+  const double mean = taken / flux.bins.counts_of(*flux.spectrum);
+  double sum = 0;
+  for (size_t bin = flux.bins.begin; bin < flux.bins.end; ++bin)
+    sum += std::abs(solid_angles[bin] - mean) * static_cast<double>(flux.spectrum->counts[bin]);
+  return sum / 2;
 }
 
 }  // namespace
@@ -173,17 +187,13 @@ double Inputs::error_of(const Uncertain& value) const {
   return std::sqrt(covariance(value, value, /*with_doubts=*/true));
 }
 
-double Inputs::counts_in(const Uncertain& value) const {
-  return value.value * value.value / covariance(value, value, /*with_doubts=*/false);
-}
-
 // Beale's estimator of a ratio. It leaves a part of a whole, and a number over itself, as they are.
 Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
   const double squared = below.value * below.value;
-  const double variance = covariance(below, below, /*with_doubts=*/false);
+  const double variance = covariance(below, below);
   // No whole number of counts is on this limit, so rounding decides nothing.
   const bool is_few = variance * (kFewCounts + 0.5) > squared;
-  const double shared = is_few ? covariance(above, below, /*with_doubts=*/false) : 0;
+  const double shared = is_few ? covariance(above, below) : 0;
   above.divide(below);
   if (!is_few) return above;
   const double least = squared / (squared + variance);
@@ -271,7 +281,7 @@ void Rates::Unresolved::add(double part, const Counted& its_spectrum, size_t its
 }
 
 void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure, Unresolved& sharp,
-                              Unresolved& hidden) const {
+                              Unresolved& hidden, Blur& blur) const {
   const size_t cell = size_t{row} * detectors->tile.columns + column;
   const double divisor = detectors->divisors[cell];
   // Counts that have no exposure must not pass for another run's.
@@ -291,7 +301,8 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     const std::span<const double> solid_angles = acceptance->of(row, column);
     const std::span<const float> leanings = acceptance->leaning_of(row, column);
     amount = 0;
-    for (const auto& [bins, spectrum, first_input, factor] : flux) {
+    for (const Flux& one : flux) {
+      const auto& [bins, spectrum, first_input, factor, coarseness] = one;
       double sum = 0;
       for (size_t bin = bins.begin; bin < bins.end; ++bin) {
         if (solid_angles[bin] == 0 || spectrum->counts[bin] == 0) continue;
@@ -307,6 +318,9 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
         exposure.terms.push_back({first_input + bin, neutrons * factor.value / std::sqrt(counts)});
       }
       if (sum > 0) exposure.add(factor, sum);
+      if (sum > 0 && coarseness > 0)
+        blur.uneven += coarseness * share * unevenness(one, solid_angles, sum / share);
+      blur.flux += sum;
       amount += sum * factor.value;
     }
     relative_variance = std::max(0.0, relative_variance - 1 / flux_counts);
@@ -323,11 +337,16 @@ Uncertain Rates::at(uint32_t row, uint32_t column) {
   Uncertain exposure;
   Unresolved sharp;
   Unresolved hidden;
+  Blur blur;
   for (const Run& run : runs_) {
     const Tile& tile = run.detectors->tile;
     const uint32_t own_row = tile.rows > 1 ? row : 0;
     counts.add(run.counts_in(size_t{own_row} * tile.columns + column));
-    run.add_exposure(own_row, column, exposure, sharp, hidden);
+    run.add_exposure(own_row, column, exposure, sharp, hidden, blur);
+  }
+  if (blur.uneven > 0 && blur.uneven > kMostUnresolved * blur.flux) {
+    ++cells_in_wide_;
+    return {NAN};
   }
   if (!sharp.tell(sharp_edges_, counts.value, exposure.value))
     hidden.tell(hidden_edges_, counts.value, exposure.value);

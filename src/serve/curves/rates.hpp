@@ -20,16 +20,14 @@ class Inputs {
   size_t of_doubts(const Counted& counted);
 
   double error_of(const Uncertain& value) const;
-  /// How many counts would have its relative error.
-  double counts_in(const Uncertain& value) const;
+  /// Doubts are bounds, and bias nothing.
+  double covariance(const Uncertain& one, const Uncertain& other, bool with_doubts = false) const;
   /// It is NaN unless `below` is above 0. The mean of 1 / n is more than 1 over the mean of n, and
   /// this takes that bias off: over independent counts, it divides by n + 1.
   Uncertain quotient(Uncertain above, const Uncertain& below) const;
 
  private:
   size_t take(const std::string& what, const Counted& counted);
-  /// Doubts are bounds, and bias nothing.
-  double covariance(const Uncertain& one, const Uncertain& other, bool with_doubts) const;
 
   std::map<std::string, size_t> firsts_;
   std::vector<bool> is_doubt_;
@@ -43,6 +41,7 @@ struct Flux {
   const Counted* spectrum = nullptr;
   size_t first_input = 0;
   Uncertain factor{1};
+  double coarseness = 0;
 };
 
 /// Where a spectrum changes so sharply within a bin that cells may be off by more than their
@@ -68,6 +67,8 @@ class Rates {
   const SharpEdges& sharp_edges() const { return sharp_edges_; }
   /// Those that noise may hide in a spectrum's outermost bins, for the other cells.
   const SharpEdges& hidden_edges() const { return hidden_edges_; }
+  /// How many have no value, since they have only a part of a wide stretch.
+  size_t cells_in_wide() const { return cells_in_wide_; }
 
  private:
   /// By how much a cell's exposure may be off for the spectrum's shape within bins.
@@ -81,6 +82,13 @@ class Rates {
     void add(double part, const Counted& its_spectrum, size_t its_bin);
     /// Adds the cell to `edges` if it may be off by more than its error, and says so.
     bool tell(SharpEdges& edges, double counts, double exposure) const;
+  };
+
+  /// How much of a cell's flux may have had another transmission than its stretch's. It leaves out
+  /// the measured ones, since choosing cells by those would bias them.
+  struct Blur {
+    double uneven = 0;
+    double flux = 0;
   };
 
   struct Run {
@@ -104,13 +112,14 @@ class Rates {
 
     Uncertain counts_in(size_t cell) const;
     void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure, Unresolved& sharp,
-                      Unresolved& hidden) const;
+                      Unresolved& hidden, Blur& blur) const;
   };
 
   const Inputs& inputs_;
   std::vector<Run> runs_;
   SharpEdges sharp_edges_;
   SharpEdges hidden_edges_;
+  size_t cells_in_wide_ = 0;
 };
 
 }  // namespace halvard::gateway

@@ -8,12 +8,25 @@ namespace {
 /// That a stretch should have in each monitor that is divided by. journal/dividing-by-few-counts.md
 /// has the bias of fewer.
 constexpr double kLeastExpectedCounts = 20;
+/// Of the longest wavelength over the shortest. The first blurs a transmission no more than an
+/// instrument's resolution does, and the second may hide all of its shape.
+constexpr double kNarrowStretch = 1.03;
+constexpr double kWideStretch = 1.15;
 
 }  // namespace
 
 double Stretch::counts_of(const Counted& monitor) const {
   const auto own = std::span(monitor.counts).subspan(begin, end - begin);
   return static_cast<double>(std::reduce(own.begin(), own.end()));
+}
+
+double Stretch::coarseness(const Counted& incident, std::span<const double> edges) const {
+  Stretch lit = *this;
+  while (lit.begin < lit.end && incident.counts[lit.begin] == 0) ++lit.begin;
+  while (lit.begin < lit.end && incident.counts[lit.end - 1] == 0) --lit.end;
+  if (lit.end - lit.begin < 2) return 0;
+  const double width = edges[lit.begin] > 0 ? edges[lit.end] / edges[lit.begin] : kWideStretch;
+  return std::clamp((width - kNarrowStretch) / (kWideStretch - kNarrowStretch), 0.0, 1.0);
 }
 
 // The other monitors' spectra tell what to expect. Ending a stretch by the counts that it is then

@@ -13,6 +13,8 @@ struct Stretch {
   size_t end = 0;
 
   double counts_of(const Counted& monitor) const;
+  /// From 0 to 1: how much of a transmission's shape it may hide, where `incident` has counts.
+  double coarseness(const Counted& incident, std::span<const double> edges) const;
 };
 
 /// They cover all bins, in order. The measurement has a `flux`. A monitor that has no counts in one

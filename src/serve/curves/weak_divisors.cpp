@@ -1,0 +1,100 @@
+#include "serve/curves/weak_divisors.hpp"
+
+#include <ranges>
+
+namespace halvard::gateway {
+namespace {
+
+/// On each side of a cell.
+constexpr size_t kNeighbours = 4;
+
+/// Between the figures for plain counts, and for a divisor whose noise is all background.
+double by_background(const CellDivisor& divisor, double plain, double all_background) {
+  return std::lerp(plain, all_background, std::sqrt(divisor.of_background));
+}
+
+/// From this mean strength on, a quotient's bias is about 1% or less.
+double needed_strength(const CellDivisor& divisor) {
+  return by_background(divisor, 2.5, 4.5);
+}
+
+/// How much the strength differs from one draw to the next.
+double spread_of_strength(const CellDivisor& divisor) {
+  return by_background(divisor, 0.5, 1);
+}
+
+/// The mean of the first few that have a divisor.
+std::optional<CellDivisor> mean_of(auto side) {
+  CellDivisor sum{.strength = 0};
+  double count = 0;
+  for (const CellDivisor& one : side | std::views::take(kNeighbours)) {
+    if (std::isnan(one.strength)) continue;
+    sum.strength += one.strength;
+    sum.of_background += one.of_background;
+    ++count;
+  }
+  if (count == 0) return std::nullopt;
+  return CellDivisor{sum.strength / count, sum.of_background / count};
+}
+
+/// The weaker side, so that a spectrum's edge does not vouch for the cells beyond it.
+std::optional<CellDivisor> beside(std::span<const CellDivisor> line, size_t cell) {
+  const auto before = mean_of(line.first(cell) | std::views::reverse);
+  const auto after = mean_of(line.subspan(cell + 1));
+  if (!before || !after) return before ? before : after;
+  return std::ranges::min(*before, *after, {}, &CellDivisor::strength);
+}
+
+/// The strength above which a cell has a value. It is 0 if its neighbours vouch for it. A peak, a
+/// dip and a lone cell have only their own counts to go by.
+double limit_of(const CellDivisor& own, const std::optional<CellDivisor>& near) {
+  // A plain divisor needs three counts.
+  const double least = std::max(1.6, by_background(own, 0, 7));
+  if (!near) return least;
+  const double chance = 4 * spread_of_strength(*near);
+  if (near->strength < needed_strength(*near))
+    return std::max(least, std::max(near->strength, 0.0) + 1.25 * chance);
+  return own.strength > near->strength - chance ? 0 : std::max(least, chance);
+}
+
+}  // namespace
+
+CellDivisor CellDivisor::of(const Uncertain& above, const Uncertain& below,
+                            const Uncertain& background, const Inputs& inputs) {
+  if (std::isnan(below.value)) return {};
+  const double variance = inputs.covariance(below, below);
+  if (!(variance > 0)) return {.strength = 0};
+  const double taken = inputs.covariance(background, background);
+  const double gross = below.value + background.value;
+  const double of_gross = gross > 0 ? (variance - taken) * background.value / gross : 0;
+  return {below.value / std::sqrt(variance), std::clamp((taken + of_gross) / variance, 0.0, 1.0),
+          inputs.covariance(above, below) / variance};
+}
+
+size_t drop_weak(std::span<const CellDivisor> line, std::span<double> values,
+                 std::span<double> errors) {
+  size_t dropped = 0;
+  for (size_t cell = 0; cell < line.size(); ++cell) {
+    const CellDivisor& own = line[cell];
+    const double unshared = values[cell] - own.shared;
+    if (std::isnan(unshared) || std::abs(unshared) < 1e-9 * std::abs(own.shared)) continue;
+    const double limit = limit_of(own, beside(line, cell));
+    if (limit == 0) continue;
+    const double spread = spread_of_strength(own);
+    const double beyond = (own.strength - limit) / spread;
+    if (!(beyond > 0)) {
+      values[cell] = errors[cell] = NAN;
+      ++dropped;
+    } else if (beyond < 3) {
+      // The draws that just missed the limit had larger quotients. Those just past it make up for
+      // them.
+      const double lost =
+          unshared * by_background(own, 1.75, 4.5) * std::exp(-2 * beyond) / own.strength;
+      values[cell] += lost;
+      errors[cell] = std::hypot(errors[cell], lost);
+    }
+  }
+  return dropped;
+}
+
+}  // namespace halvard::gateway

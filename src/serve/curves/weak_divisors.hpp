@@ -1,0 +1,33 @@
+#pragma once
+
+// No quotient by a number that may well be 0 is both unbiased and of any use, so such a cell has no
+// value. Choosing those cells by their own divisors would bias the others, and their neighbours'
+// choose instead. journal/dividing-by-few-counts.md has the figures.
+
+#include <span>
+#include <vector>
+
+#include "serve/curves/rates.hpp"
+
+namespace halvard::gateway {
+
+/// What one cell is divided by.
+struct CellDivisor {
+  /// In its own errors. NaN if the cell has none, as when it is masked.
+  double strength = NAN;
+  /// The part of its variance that it would have if it were all background.
+  double of_background = 0;
+  /// The part of the quotient that does not change with its noise, as all of a run over itself.
+  double shared = 0;
+
+  /// `background` has been taken off `below`.
+  static CellDivisor of(const Uncertain& above, const Uncertain& below, const Uncertain& background,
+                        const Inputs& inputs);
+};
+
+/// Makes NaN of those quotients of a line of cells that cannot be had without bias. Returns how
+/// many.
+size_t drop_weak(std::span<const CellDivisor> line, std::span<double> values,
+                 std::span<double> errors);
+
+}  // namespace halvard::gateway
