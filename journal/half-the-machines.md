@@ -31,8 +31,7 @@ In the first run the viewers had not ended 18 s after the load, so they left no 
 
 ## The next questions
 
-1. Do three stripes a bank and the cheaper pauses hold on eight separate machines, where a hot bank took 8.9 s? And how do the release, this program and the probe compare on 16, in three rounds with new seeds?
-   The smallest cluster for both has 16 hosts and four clients.
-2. At the end, once: what do twelve instruments get on 48 machines and on 24? That takes 48 hosts and twelve clients.
+1. Do three stripes a bank and the cheaper pauses hold on eight separate machines, where a hot bank took 8.9 s? That takes eight hosts and four clients.
+2. At the end, once: how do the release, this program and the probe compare on 48 hosts, on 16 and on 8? The first takes 48 hosts and twelve clients, of which 32 then serve for the other two.
 
 The rig cannot answer either, for the reasons above.
