@@ -129,7 +129,7 @@ def summary(figures: dict[str, list[dict[str, float]]]) -> str:
 
 def rig(options: Namespace) -> bool:
     """Says whether every count was right."""
-    names = [f"10.77.0.{10 + number}" for number in range(options.hosts + options.instruments)]
+    names = [f"10.90.0.{10 + number}" for number in range(options.hosts + options.instruments)]
     machines = Machines(names[: options.hosts], names[options.hosts :], shares_cores=True)
     machines.one_instrument = options.instruments == 1
     network = network_of(machines, options)
