@@ -1,4 +1,4 @@
-# A replay has no rate if the band has a motor (open)
+# A replay had no rate if the band had a motor
 
 **Found by.** A model that checked loosened tests, and asked for the upper bound that `check_doubt` lacks.
 
@@ -9,7 +9,11 @@
 **A fix that was undone.** 6ea5b671 also gave a motor's opening reading at the first of those pulses, if its age showed that it stood by then. An independent test of that fix, by a model, got a wrong answer.
 The band moved two pulses before a run, and timing then stood still for 3 s. The reading was old in time but only one ID back, so the replay stated no doubt where the run had 0.0083. The old bug only withholds a rate, so the fix was undone.
 
-**What a fix needs.** An export has only the last reading before its run, and states neither that reading's pulse nor the earlier pulses' times. So no reading can be dated back exactly.
-The export would have to hold the readings of those pulses, with their IDs. That was not tried.
+**Why that could not work.** An export has only the last reading before its run, and states neither that reading's pulse nor the earlier pulses' times. So no reading can be dated back exactly.
 
-**Test.** `test_a_replay_has_its_rate_though_the_band_has_a_motor` is expected to fail. `test_a_replay_keeps_the_doubt_of_a_move_just_before_its_run` has the standstill, and fails with 6ea5b671.
+**Fix.** The run's first frame already lists each motor that strayed from its place, or had no reading, in the 64 IDs before. That goes by IDs and not by time. The export names the other motors, if the description did not change in those IDs,
+and the replay gives those their opening values from the first of them. A motor that did move is left without, so its replay's doubt is at least the run's.
+
+Exporting those pulses' readings would also give a moving motor its exact doubt. But the reading in force 64 IDs before may lie any way back in its stream, or be deleted. It was not built.
+
+**Test.** `test_a_replay_has_its_rate_though_the_band_has_a_motor`. `test_a_replay_keeps_the_doubt_of_a_move_just_before_its_run` has the standstill, and fails with 6ea5b671.

@@ -7,7 +7,6 @@ import h5py
 import halvard
 import numpy as np
 import pytest
-from harness.open_bugs import expect, open_bug
 from harness.program import wait_for
 from harness.with_scipp import run_with_scipp
 from test_slices import open_lab
@@ -460,12 +459,10 @@ def doubts_live_and_replayed(start_cluster, bands, standstill_ns=0):
     return [one.audited_run(1)["exposure"]["beam_doubt"] for one in (cluster, again)]
 
 
-@open_bug("replay-under-a-bands-motor-has-no-rate")
 @pytest.mark.parametrize("last_read", [540, 560, 623])
 def test_a_replay_has_its_rate_though_the_band_has_a_motor(start_cluster, last_read):
     live, replayed = doubts_live_and_replayed(start_cluster, {480: 14, last_read: 14})
-    assert live == 0
-    expect(replayed == 0, f"its doubt is {replayed}")
+    assert live == replayed == 0
 
 
 @pytest.mark.parametrize("standstill_ns", [0, 3 * 10**9])

@@ -274,4 +274,10 @@ std::vector<PulseInfo> pulses_before(Pulse first, const Recording& recording) {
   return pulses;
 }
 
+std::vector<std::string> steady_motors(const Recording& recording) {
+  const std::optional<Node> stretch = stretch_of(recording);
+  const std::optional<Node> field = stretch ? stretch->find(kSteadyMotors) : std::nullopt;
+  return field ? field->texts() : std::vector<std::string>();
+}
+
 }  // namespace halvard::nexus

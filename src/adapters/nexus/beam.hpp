@@ -23,5 +23,7 @@ Pulse first_pulse_under(const Band& band, Pulse free, const Recording& recording
                         const ReplayOptions& options);
 /// The pulses before an export's run that made its first events, with no time.
 std::vector<PulseInfo> pulses_before(Pulse first, const Recording& recording);
+/// The sensors whose opening readings held for all of those.
+std::vector<std::string> steady_motors(const Recording& recording);
 
 }  // namespace halvard::nexus

@@ -164,7 +164,10 @@ void write_history(const Node& history, const Instrument& first, const offline::
     const Instrument at_start = motors.at_start_of(index, instrument);
     write_beam(group, at_start);
     motors.write_beam_moves(group, index, at_start);
-    if (index == 0 && instrument.band) write_earlier_pulses(group, run.windows.front());
+    if (index == 0 && instrument.band) {
+      write_earlier_pulses(group, run.windows.front());
+      motors.write_steady(group);
+    }
     if (changed)
       write_geometry_changes(group, earlier, at_start, before.parts, settings->revision.parts);
   }

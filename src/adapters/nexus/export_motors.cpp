@@ -37,6 +37,24 @@ PulseRanges pulses_away(const MotorLogs::Track& track, double value, Pulse end) 
   return away;
 }
 
+/// A frame lists each motor that was away from its described place, or had no reading, while
+/// neutrons that it may have were on their way.
+std::vector<std::string> steady_before(offline::History& history, const offline::Run& run,
+                                       const std::vector<NamedMotor>& motors) {
+  std::vector<std::string> steady;
+  const Settings* const settings = run.settings_of(run.begin());
+  const std::optional<Frame> frame = offline::first_frame(history, run);
+  if (settings == nullptr || !frame || !frame->complete) return steady;
+  const Pulse earliest = run.begin() - std::min<uint64_t>(run.begin().value, RecentPulses::kLags);
+  const std::optional<Revision> earlier = offline::revision_before(history, run, earliest);
+  if (!earlier || earlier->version != settings->revision.version) return steady;
+  for (const NamedMotor& one : motors) {
+    if (one.motor.unwraps && frame->motors.contains(one.name) && !frame->strays.contains(one.name))
+      steady.push_back(one.name);
+  }
+  return steady;
+}
+
 }  // namespace
 
 const MotorLogs::Track::Step* MotorLogs::Track::first() const {
@@ -67,12 +85,17 @@ MotorLogs::MotorLogs(offline::History& history, const offline::Run& run, Instrum
   if (std::ranges::all_of(stretches_, [](const Stretch& one) { return one.motors.empty(); }))
     return;
   points_ = offline::sensor_points(history, run);
+  if (instrument.band) steady_ = steady_before(history, run, stretches_.front().motors);
   for (const NamedMotor& one : motors_in(instrument)) {
     const Track track = track_of(one, {run.begin(), run.end()});
     if (const Track::Step* const start = track.first())
       instrument.motor_positions[one.name] = start->reading;
   }
   apply_motors(instrument);
+}
+
+void MotorLogs::write_steady(const Node& group) const {
+  if (!steady_.empty()) group.add_texts(kSteadyMotors, steady_, {steady_.size()});
 }
 
 MotorLogs::Track MotorLogs::track_of(const NamedMotor& named, PulseRange pulses) const {

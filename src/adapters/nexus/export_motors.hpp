@@ -40,6 +40,8 @@ class MotorLogs {
   Instrument at_start_of(size_t period, Instrument instrument) const;
   /// Writes how the band, energy and goniometer moved from there.
   void write_beam_moves(const Node& group, size_t period, const Instrument& at_start) const;
+  /// Writes which of those that bear on flights stood still just before the run.
+  void write_steady(const Node& group) const;
 
  private:
   /// A period, with its description's motors.
@@ -58,6 +60,7 @@ class MotorLogs {
   const offline::Run& run_;
   std::vector<Stretch> stretches_;
   std::map<std::string, std::vector<offline::SensorPoint>> points_;
+  std::vector<std::string> steady_;
 };
 
 }  // namespace halvard::nexus

@@ -54,6 +54,8 @@ inline constexpr const char* kHistory = "description_history";
 /// many IDs before it was, whether it was vetoed, and its period.
 inline constexpr const char* kEarlierPulses = "earlier_pulses";
 inline constexpr const char* kEarlierCharges = "earlier_charges";
+/// Beside them: the sensors of the motors that stood still while those pulses' neutrons flew.
+inline constexpr const char* kSteadyMotors = "steady_motors";
 /// In each, under a band: a field for each monitor whose times are not unwrapped.
 inline constexpr const char* kWholeTimeMonitors = "monitor_times_from";
 /// In each: a log for each motor of the band, energy or goniometer that may have been elsewhere

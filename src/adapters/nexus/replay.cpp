@@ -100,7 +100,9 @@ class Replay {
     const std::optional<Band>& band = instrument_.band;
     std::vector<PulseRange> eventless;
     if (band) {
-      first = first_pulse_under(*band, first, recording_, options_);
+      const Pulse free =
+          std::exchange(first, first_pulse_under(*band, first, recording_, options_));
+      set_steady_motors(free);
       eventless = declare_earlier_pulses();
     }
     jump(eventless);
@@ -117,6 +119,19 @@ class Replay {
     if (begins_skipped && !band && !recording_.begins_with_gap) declare_pulse_before();
     if (moved) jump();
     stop_run(progress_.planned_pulses);
+  }
+
+  /// Without a reading, the earlier pulses' flights could be of any length.
+  void set_steady_motors(Pulse from) {
+    const std::vector<std::string> steady = steady_motors(recording_);
+    for (SourceIndex source = 0; source < sources_.size(); ++source) {
+      Batch batch{.closed = from + 1, .jump = true};
+      for (const Reading& opening : readings_[source].opening) {
+        if (opening.valid && std::ranges::count(steady, opening.name) > 0)
+          batch.readings.push_back({from, opening.name, opening.value});
+      }
+      if (!batch.readings.empty()) send(*sources_[source], std::move(batch));
+    }
   }
 
   /// Returns their span. The file lacks the events that came during it, so no bank has its charge.

@@ -81,9 +81,9 @@ void read_source(History& history, const Run& run, SourceIndex source, const Vis
   }
 }
 
-std::vector<Reading> readings_before(History& history, const Run& run) {
-  std::vector<Reading> readings;
-  if (run.begin() == run.end()) return readings;
+std::optional<Frame> first_frame(History& history, const Run& run) {
+  std::optional<Frame> first;
+  if (run.begin() == run.end()) return first;
   const std::string stream = history.instrument().frame_stream();
   find_entry_in<Commit>(
       history, stream, run.readable(stream, from_pulse(history, stream, run.begin())),
@@ -92,10 +92,10 @@ std::vector<Reading> readings_before(History& history, const Run& run) {
         if (!frame || !frame->is_last() || frame->window.begin != run.begin()) {
           return commit.finished && commit.finished->plan.id == run.summary.plan.id;
         }
-        readings = frame->in_force;
+        first = frame;
         return true;
       });
-  return readings;
+  return first;
 }
 
 std::optional<Revision> revision_before(History& history, const Run& run, Pulse pulse) {

@@ -132,8 +132,8 @@ void read_stretch(History& history, const Run& run, const Stretch& stretch, cons
 /// others read ahead.
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);
 
-/// Each sensor's last reading before the run.
-std::vector<Reading> readings_before(History& history, const Run& run);
+/// The last frame of the run's first window, unless that is lost.
+std::optional<Frame> first_frame(History& history, const Run& run);
 /// The description, without its tables, at a pulse before a run that has pulses. Nothing if the
 /// timing stream can no longer tell.
 std::optional<Revision> revision_before(History& history, const Run& run, Pulse pulse);

@@ -69,7 +69,8 @@ std::optional<Revision> only_revision(const Run& run) {
 }
 
 void read_opening(History& history, const Run& run, SensorUnits& units, Series& series) {
-  for (Reading& reading : readings_before(history, run)) {
+  Frame frame = first_frame(history, run).value_or(Frame());
+  for (Reading& reading : frame.in_force) {
     if (!reading.valid) continue;
     if (const Settings* const first = run.settings_of(run.begin());
         first != nullptr && reading.generation) {
