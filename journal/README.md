@@ -184,6 +184,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A command after each file](after-export.md)
 - [Smaller files](smaller-files.md)
 - [The Kafka bridge counts its producers' messages](kafka-producers.md)
+- [Old scripts that assumed the bridge's guessing](kafka-scripts-that-assumed-guessing.md)
 - [Kafka's odd producers](kafka-odd-producers.md)
 - [The Kafka bridge's clocks are declared](kafka-declared-clocks.md)
 - [Where the bridge's client and Kafka differed](kafka-client.md)

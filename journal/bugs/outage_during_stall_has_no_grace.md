@@ -19,4 +19,6 @@ Only pulses from after the absence began are held.
 
 **Cost.** After the bridge is held up for over 2 s, frames wait for 3 to 10 s more.
 
-**Test.** `Pacing.TakesItsOwnAbsenceForNoSilence` and `Pacing.GoesOnAlthoughEveryStepIsAnAbsence`.
+**Since then.** [Only data closes a pulse](../kafka-producers.md), so that rule and its cost are gone.
+
+**Test.** `test_an_outage_of_both_the_log_and_the_brokers_makes_no_event_late`.

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from harness import ROOT, wait_for
 
-from .beam import IDS, SHARED_CLOCK, Beam, bridge_file, plan, said, start, time_of
+from .beam import IDS, SHARED_CLOCK, Beam, bridge_file, plan, said, start, time_of, wait_for_pulse
 from .facility import build_setting, ev44, f144, pl72, read_da00, run_stop
 
 DATA = ROOT.parent / "shared" / "data"
@@ -168,6 +168,35 @@ def test_an_outage_of_the_log_costs_time_and_no_events(cluster, kafka):
             cluster.signal(log, signal.SIGKILL)
     beam.check(cluster, 1, 0, 100)
     assert bridge.running() and not said(bridge, "late")
+
+
+def test_an_outage_of_both_the_log_and_the_brokers_makes_no_event_late(cluster, kafka):
+    """The log goes first and returns last, so the bridge need not see the brokers fail."""
+    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 1000"))
+
+    def send(bank, pulses):
+        for pulse in pulses:
+            message = ev44("efu", [time_of(pulse)], [0], [5_000_000], [1 + 10_000 * bank])
+            kafka.send("events", message, bank)
+        kafka.flush()
+
+    plan(kafka, "run", 0, 100)
+    for pulse in range(40):
+        send(0, [pulse])
+        send(1, [pulse])
+    wait_for(lambda: cluster.api("frames", last=1)["frames"], "the first frames")
+    with cluster.paused(*cluster.status("log")):
+        send(0, range(40, 50))
+        kafka.set_brokers("down")
+        time.sleep(3)
+        kafka.set_brokers("up")
+    send(0, range(50, 130))
+    wait_for_pulse(cluster, 100)
+    send(1, range(40, 130))
+    sources = cluster.audited_run(1)["sources"]
+    for bank in (sources["bank1"], sources["bank2"]):
+        assert (bank["counts"], bank["pulses"], bank["late"]) == (100, 100, 0)
+    assert bridge.running()
 
 
 def test_it_stops_rather_than_skip_what_kafka_has_deleted(cluster, kafka):
