@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "pipeline/ingest/orders/given_order.hpp"
-#include "pipeline/ingest/orders/timed_orders.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::ingest {
@@ -13,17 +11,6 @@ namespace {
 
 /// How long a source's mistake stays among the problems in the report.
 constexpr Duration kComplaintMemory = 30s;
-/// More would make each command write megabytes.
-constexpr size_t kMaxCopiedAnswers = 65'536;
-constexpr Duration kCopyRetryWait = 1s;
-/// Large tables are saved at one section in this time, which is a third of their carrying time.
-constexpr Duration kSectionPace = 30ms;
-/// Nodes then get a pace for every so many sections, to catch up before the change acts.
-constexpr size_t kSectionsPerRest = 4;
-/// After this, a timed order is answered without its pulse. That is before its giver gives up.
-constexpr Duration kPulsePatience = 5s;
-/// A timed order that has waited for longer is a problem in the report.
-constexpr Duration kUsualOrderWait = 10s;
 
 }  // namespace
 
@@ -32,31 +19,37 @@ Stream::Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrumen
                OnUnnoted on_unnoted)
     : env_(env),
       log_(log),
-      blobs_(blobs),
       instrument_(instrument),
       source_(source),
       timing_(timing),
       dates_(dates),
-      on_unnoted_(std::move(on_unnoted)) {}
+      on_unnoted_(std::move(on_unnoted)),
+      orders_(env, log, blobs, instrument, source, outlet_for_orders()) {}
+
+OrderQueue::Outlet Stream::outlet_for_orders() {
+  const auto ask = [this](source::AskPresent question) {
+    if (guest_ != nullptr) guest_->ask(question);
+  };
+  const auto vacant_for = [this]() -> std::optional<Duration> {
+    if (guest_ != nullptr) return std::nullopt;
+    return env_.now() - vacant_since_;
+  };
+  return {[this] { return has_room(); }, ask, vacant_for, [this] { drop_guest(); }};
+}
 
 bool Stream::congested() const {
   return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
-         queued_.size() + obeyed_.size() >= kMaxWaitingOrders;
+         orders_.size() >= kMaxWaitingOrders;
 }
 
 std::string Stream::trouble() const {
   if (!writer_ || !damage_.empty()) return damage_;
+  if (!orders_.damage().empty()) return orders_.damage();
   std::string trouble = writer_->trouble();
   if (trouble.empty() && entry_composer_ && !writer_->has_room()) {
     trouble = "The log nodes' disks are full, so events are held back.";
   }
-  const auto is_lasting = [](const Queued& one) { return one.order.command.lasting; };
-  if (trouble.empty() && answers_reader_ && std::ranges::any_of(queued_, is_lasting)) {
-    trouble =
-        "Commands with an id and no ticket wait for the archive to give the earlier ones. Those "
-        "with a ticket do not.";
-  }
-  return trouble;
+  return trouble.empty() ? orders_.trouble_with_answers() : trouble;
 }
 
 void Stream::attach(Guest& guest) {
@@ -81,11 +74,10 @@ void Stream::drop_guest() {
 }
 
 Pending Stream::submit(WriterTask order, Done done) {
-  auto [handle, guarded] = Pending::guard(std::move(done));
-  queued_.push_back({std::move(order), std::move(guarded)});
+  Pending handle = orders_.add(std::move(order), std::move(done));
   if (!writer_) take_over();
-  obey_queued();
-  return std::move(handle);
+  orders_.obey_queued();
+  return handle;
 }
 
 void Stream::take_over() {
@@ -126,23 +118,10 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
       EntryComposer::Outlet{append, [this] { return label_ns(env_); },
                             [this] { return env_.now(); }, [this] { return env_.clock(); },
                             [this] { return floor_across_restores(env_); }});
-  orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_,
-                                        [this] { return order_time_ns(env_); });
   if (instrument_.sources[source_].kind == SourceKind::kSensors) begin_placing();
-  if (source_ == kTimingSource) {
-    const auto ask = [this](source::AskPresent question) {
-      if (guest_ != nullptr) guest_->ask(question);
-    };
-    present_ = std::make_unique<PresentWait>(env_, instrument_.pulse_hz,
-                                             PresentWait::Outlet{ask, [this] { obey_queued(); }});
-  }
-  if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
-  late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);
-  read_answers();
-  read_timed_order();
-  if (const auto page = orders_->kept_answers().missing()) fetch_copy_of_answers(*page);
+  orders_.open(*entry_composer_);
   tell_of_unnoted();
-  obey_queued();
+  orders_.obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
 
@@ -162,224 +141,18 @@ void Stream::take(source::Parcel parcel, Admission verdict) {
     parcel.batch.readings = std::exchange(verdict.readings, {});
     placed = placer_->take(parcel.batch, entry_composer_->next());
   }
-  const auto present = present_ && verdict.refusal.empty()
-                           ? present_->answer_in(parcel.batch, entry_composer_->state())
-                           : std::nullopt;
-  if (present) entry_composer_->note_present(present->pulse, present_->hear(*present));
+  if (verdict.refusal.empty()) orders_.hear_present(parcel.batch);
   entry_composer_->take(std::move(parcel), std::move(verdict), std::move(placed));
-  orders_->settle();
+  orders_.settle();
 }
 
 void Stream::prompt_guest() {
   if (placer_) placer_->prompt();
-  if (present_) present_->ask_again(*entry_composer_->state().timing);
+  orders_.ask_again();
 }
 
 void Stream::on_timing() {
   if (placer_) placer_->on_timing();
-}
-
-void Stream::read_settings(Offset at) {
-  const auto on_gone = [this](const std::string& sentence) {
-    damage_ =
-        "Commands that change settings wait until the present ones can be read, or `halvard "
-        "archive write-off` replaces them. " +
-        sentence;
-  };
-  const log::ReadOptions options{
-      .stream = instrument_.stream_of(source_), .from = at, .on_gone = on_gone};
-  settings_reader_ = log_.read(options, [this, at](const log::Delivery& entry) {
-    std::optional<Record> record = decode<Record>(entry.head);
-    if (record && record->settings) {
-      damage_.clear();
-      entry_composer_->restore_settings(std::move(*record->settings));
-      obey_queued();
-    } else {
-      damage_ = fmt::format("Entry {} of the timing stream lacks the settings.", at);
-    }
-    settings_reader_.reset();
-  });
-}
-
-void Stream::read_answers() {
-  answers_reader_.reset();
-  const std::optional<Offset> at = orders_->kept_answers().missing();
-  if (!at) return fetching_copy_.cancel();
-  const auto restore = [this](const AnswerPage& page) {
-    orders_->kept_answers().restore(page);
-    read_answers();
-    obey_queued();
-  };
-  const auto on_gone = [restore](const std::string& sentence) {
-    spdlog::warn("Old commands without tickets can no longer be told from new ones. {}", sentence);
-    restore({});
-  };
-  answers_reader_ = log_.read({.stream = instrument_.stream_of(source_),
-                               .from = *at,
-                               .slice = {.whole = true},
-                               .on_gone = on_gone},
-                              [restore](const log::Delivery& entry) {
-                                restore(order_in(entry).value_or(GivenOrder()).page);
-                              });
-}
-
-void Stream::copy_answers() {
-  if (!entry_composer_ || source_ != kTimingSource || copying_.waiting()) return;
-  const KeptAnswers& kept = orders_->kept_answers();
-  const std::optional<Offset> page = entry_composer_->state().timing->last_page;
-  if (!page || page == copied_ || *page >= committed_ || kept.missing() ||
-      kept.size() > kMaxCopiedAnswers) {
-    return;
-  }
-  copied_ = page;
-  copying_ = blobs_.put(copy_name(), {page->value, encode(kept.all())}, [this](bool saved) {
-    if (saved) return copy_answers();
-    copied_.reset();
-    copying_ = env_.after(kCopyRetryWait, [this] { copy_answers(); });
-  });
-}
-
-void Stream::fetch_copy_of_answers(Offset page) {
-  fetching_copy_ = blobs_.get(copy_name(), page.value, [this, page](auto blob) {
-    const auto all =
-        blob && blob->version == page.value ? decode<AnswerPage>(blob->data) : std::nullopt;
-    if (!all) {
-      // The nodes that have it may only have been slow.
-      fetching_copy_ = env_.after(kCopyRetryWait, [this, page] { fetch_copy_of_answers(page); });
-      return;
-    }
-    answers_reader_.reset();
-    (orders_->kept_answers() = KeptAnswers(page)).restore(*all);
-    obey_queued();
-  });
-}
-
-bool Stream::paces_tables(Queued& queued) {
-  const Command& command = queued.order.command;
-  const size_t unsaved = orders_->unsaved_table_bytes(command);
-  if (!queued.rests) {
-    if (unsaved <= TableSaver::kSectionBytes) return false;
-    queued.rests = unsaved / TableSaver::kSectionBytes / kSectionsPerRest + 1;
-  }
-  // It must not miss its pulse for this.
-  const auto second = static_cast<uint64_t>(instrument_.pulse_hz) + 1;
-  if (command.at && *command.at <= entry_composer_->state().closed + second) return false;
-  if (pacing_.waiting()) return true;
-  if (unsaved > 0) {
-    orders_->save_some_tables(command);
-  } else if (*queued.rests > 0) {
-    --*queued.rests;
-  } else {
-    return false;
-  }
-  pacing_ = env_.after(kSectionPace, [this] { obey_queued(); });
-  return true;
-}
-
-bool Stream::awaits_present(WriterTask& order) {
-  if (!present_) return false;
-  if (orders_->needs_present(order)) {
-    const auto verdict = present_->judge(order.command, entry_composer_->state());
-    if (verdict == PresentWait::Verdict::kWaits) return true;
-    order.command.lacks_present = verdict == PresentWait::Verdict::kUnknown;
-  }
-  if (!order.command.wants_ticket && !order.command.only_recalls) present_->forget(order.command);
-  return false;
-}
-
-bool Stream::is_still_timed(const Command& command) const {
-  const StreamState& state = entry_composer_->state();
-  return state.session.ended.empty() && find_timed(command.id, *state.timing) != nullptr;
-}
-
-bool Stream::awaits_pulse(Queued& queued, const CommandReply& reply) {
-  const Command& command = queued.order.command;
-  if (!reply.awaits_pulse || reply.queued || queued.patience || !is_still_timed(command))
-    return false;
-  // A repeat, as after a change of ingest, does not begin the wait again.
-  const Duration lead =
-      measure_lead(env_, find_timed(command.id, *entry_composer_->state().timing)->given_ns);
-  queued.patience = env_.after(kPulsePatience + std::clamp(lead, -kPulsePatience, Duration{}),
-                               [this] { obey_queued(); });
-  return true;
-}
-
-void Stream::read_timed_order() {
-  order_reader_.reset();
-  const std::optional<Offset> at = orders_->missing_order();
-  if (!at) return;
-  const auto restore = [this, at](const Bytes& body) {
-    orders_->restore_order(*at, body);
-    obey_queued();
-    read_timed_order();
-  };
-  order_reader_ =
-      log_.read({.stream = instrument_.stream_of(source_),
-                 .from = *at,
-                 .slice = {.whole = true},
-                 .on_gone = [restore](const std::string& /*sentence*/) { restore({}); }},
-                [restore](const log::Delivery& entry) { restore(Bytes::join(entry.parts)); });
-}
-
-std::optional<std::string> Stream::problem_of_timed_orders() const {
-  if (!entry_composer_ || source_ != kTimingSource) return std::nullopt;
-  const StreamState& state = entry_composer_->state();
-  if (state.timing->timed.empty() || !state.session.pulse_clock_lead_ns) return std::nullopt;
-  const int64_t time_ns = state.timing->timed.front().time_ns;
-  const Duration waited =
-      -measure_lead(env_, time_after(time_ns, -*state.session.pulse_clock_lead_ns));
-  if (waited < kUsualOrderWait) return std::nullopt;
-  return fmt::format(
-      "An order has waited over {:.0f} s for the pulses to reach its time. The bridge is away or "
-      "behind, "
-      "its producers are silent, or their clock is behind the declared one.",
-      to_seconds(kUsualOrderWait));
-}
-
-CommandReply Stream::obey(const WriterTask& order) {
-  const Command& command = order.command;
-  if (command.kind == Command::Kind::kSendLate && !command.wants_ticket) {
-    if (has_room()) return {.id = command.id, .error = late_gate_->admit(command.late.value())};
-    entry_composer_->probe();
-    return {.id = command.id, .error = "the log nodes' disks are full"};
-  }
-  CommandReply reply = orders_->obey(order);
-  if (reply.holder && guest_ == nullptr)
-    reply.holder->away_ns = (env_.now() - vacant_since_).count();
-  return reply;
-}
-
-void Stream::obey_queued() {
-  if (!entry_composer_) return;
-  orders_->settle();
-  for (auto queued = queued_.begin(); queued != queued_.end();) {
-    const WriterTask& order = queued->order;
-    const bool is_patient =
-        queued->patience && queued->patience->waiting() && is_still_timed(order.command);
-    if (is_patient || !orders_->can_obey(order) || paces_tables(*queued) ||
-        awaits_present(queued->order)) {
-      ++queued;
-      continue;
-    }
-    const StreamState& state = entry_composer_->state();
-    const bool was_open = state.session.ended.empty();
-    const uint64_t signed_off = state.signed_off;
-    CommandReply reply = obey(order);
-    if (awaits_pulse(*queued, reply)) {
-      ++queued;
-      continue;
-    }
-    obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
-    // The source learns what has happened when it opens again.
-    if (was_open && (!state.session.ended.empty() || state.signed_off != signed_off)) drop_guest();
-    const bool restated = order.command.settings && settings_reader_;
-    queued = queued_.erase(queued);
-    if (restated && !entry_composer_->missing_settings()) {
-      settings_reader_.reset();
-      damage_.clear();
-      queued = queued_.begin();
-    }
-  }
 }
 
 void Stream::tell_of_unnoted() {
@@ -391,35 +164,22 @@ void Stream::tell_of_unnoted() {
 void Stream::advance(Offset end) {
   committed_ = end;
   tell_of_unnoted();
-  copy_answers();
+  orders_.keep_answers(end);
   if (placer_) placer_->on_commit();
   // A restart of timing waits for the placing.
-  if (placer_ || source_ == kTimingSource) obey_queued();
+  if (placer_ || source_ == kTimingSource) orders_.obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
-  while (!obeyed_.empty() && committed(obeyed_.front().end)) {
-    const Obeyed obeyed = std::move(obeyed_.front());
-    obeyed_.pop_front();
-    obeyed.done(obeyed.reply);
-  }
+  orders_.answer(committed_);
 }
 
 void Stream::lose() {
   writer_.reset();
   placer_.reset();
-  present_.reset();
-  orders_.reset();
-  late_gate_.reset();
+  const std::vector<Done> waiting = orders_.close();
   entry_composer_.reset();
-  settings_reader_.reset();
-  answers_reader_.reset();
-  order_reader_.reset();
-  fetching_copy_.cancel();
   damage_.clear();
-  const auto queued = std::exchange(queued_, {});
-  const auto obeyed = std::exchange(obeyed_, {});
   drop_guest();
-  for (const Obeyed& each : obeyed) each.done(std::nullopt);
-  for (const Queued& each : queued) each.done(std::nullopt);
+  for (const Done& done : waiting) done(std::nullopt);
 }
 
 void Stream::complain(std::string complaint) {
@@ -463,10 +223,11 @@ Report Stream::report() const {
         number(std::max(timing_closed, closed) - closed) / instrument_.pulse_hz;
     report.metrics["source_uncommitted_bytes"] = number(writer_->uncommitted_bytes());
   }
-  if (guest_ != nullptr || !queued_.empty() || !obeyed_.empty()) {
+  if (guest_ != nullptr || orders_.size() > 0) {
     if (std::string cause = trouble(); !cause.empty()) report.problems.push_back(std::move(cause));
   }
-  if (auto problem = problem_of_timed_orders()) report.problems.push_back(std::move(*problem));
+  if (std::string cause = orders_.trouble_with_timed_orders(); !cause.empty())
+    report.problems.push_back(std::move(cause));
   if (entry_composer_ && counts_.sampled_flight_at >= env_.now() - kComplaintMemory) {
     if (auto problem =
             entry_composer_->state().flights.value_or(FlightWatch()).problem(instrument_))

@@ -1,17 +1,13 @@
 #pragma once
 
-#include <deque>
 #include <functional>
-#include <list>
 #include <memory>
 #include <optional>
 
 #include "pipeline/ingest/checks/pulse_offset.hpp"
-#include "pipeline/ingest/orders/order_desk.hpp"
-#include "pipeline/ingest/orders/present_wait.hpp"
 #include "pipeline/ingest/placing/placer.hpp"
 #include "pipeline/ingest/stream/entry_composer.hpp"
-#include "pipeline/ingest/stream/late_gate.hpp"
+#include "pipeline/ingest/stream/order_queue.hpp"
 #include "runtime/role.hpp"
 #include "storage/blobs/client.hpp"
 #include "storage/log/client.hpp"
@@ -55,8 +51,7 @@ class Stream {
     virtual bool prompt(source::Tick tick) = 0;
     virtual void ask(source::AskPresent question) = 0;
   };
-  /// Gets nothing if the stream was lost before the answer was safe.
-  using Done = std::function<void(std::optional<CommandReply>)>;
+  using Done = OrderQueue::Done;
   /// Hears of a saved suspension again and again, until the stream forgets it.
   using OnUnnoted = std::function<void(const Suspension&)>;
 
@@ -93,40 +88,10 @@ class Stream {
   Report report() const;
 
  private:
-  struct Queued {
-    WriterTask order;
-    Done done;
-    /// Once its tables are being saved ahead, how many paces it has yet to rest after the last.
-    std::optional<size_t> rests;
-    /// It is saved with its time, and its answer waits for its pulse until this fires.
-    std::optional<Pending> patience;
-  };
-  struct Obeyed {
-    Offset end;
-    CommandReply reply;
-    Done done;
-  };
-
+  OrderQueue::Outlet outlet_for_orders();
   void take_over();
   void opened(Offset next, const std::optional<log::Entry>& last);
   void begin_placing();
-  void read_settings(Offset at);
-  void read_answers();
-  /// Their pages leave the log, so a copy stays with the log nodes, for when no archive answers.
-  void copy_answers();
-  void fetch_copy_of_answers(Offset page);
-  std::string copy_name() const { return instrument_.name + "/answers"; }
-  /// Whether the order is to wait while its tables are saved and fetched. It takes the next step.
-  bool paces_tables(Queued& queued);
-  /// Whether it is to wait until timing has said which pulse is the present one.
-  bool awaits_present(WriterTask& order);
-  /// Whether the answer to an order that has been obeyed is to wait for its pulse.
-  bool awaits_pulse(Queued& queued, const CommandReply& reply);
-  bool is_still_timed(const Command& command) const;
-  void read_timed_order();
-  std::optional<std::string> problem_of_timed_orders() const;
-  void obey_queued();
-  CommandReply obey(const WriterTask& order);
   void tell_of_unnoted();
   void advance(Offset end);
   void lose();
@@ -134,7 +99,6 @@ class Stream {
 
   Env& env_;
   log::Client& log_;
-  blobs::Client& blobs_;
   const Instrument& instrument_;
   SourceIndex source_;
   const TimingView& timing_;
@@ -142,27 +106,14 @@ class Stream {
   OnUnnoted on_unnoted_;
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<EntryComposer> entry_composer_;
-  std::unique_ptr<OrderDesk> orders_;
-  /// Only for timing.
-  std::unique_ptr<PresentWait> present_;
+  OrderQueue orders_;
   /// Only for sensors.
   std::unique_ptr<Placer> placer_;
-  std::unique_ptr<log::Reader> settings_reader_;
-  std::unique_ptr<log::Reader> answers_reader_;
-  std::unique_ptr<log::Reader> order_reader_;
-  /// The entry of the newest page that it has copied, or is copying.
-  std::optional<Offset> copied_;
-  Pending copying_;
-  Pending fetching_copy_;
   Offset committed_;
-  std::unique_ptr<LateGate> late_gate_;
   /// Since when no source can have been connected, if there is no guest.
   Instant vacant_since_;
   std::string damage_;
   Guest* guest_ = nullptr;
-  std::list<Queued> queued_;
-  Pending pacing_;
-  std::deque<Obeyed> obeyed_;
   StreamCounts counts_;
   PulseOffset offset_;
 };
