@@ -7,18 +7,12 @@
 #include <csignal>
 
 #include "base/error.hpp"
-#include "cluster/access/client_file.hpp"
-#include "cluster/access/facility_file.hpp"
-#include "cluster/access/label.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/access/token_suspension.hpp"
 #include "cluster/facility/exporter_settings.hpp"
 #include "cluster/healing/healer.hpp"
-#include "cluster/placement/placement.hpp"
 #include "cluster/state/fill_forecast.hpp"
-#include "cluster/state/hindrance.hpp"
 #include "cluster/state/host_reporter.hpp"
-#include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
 #include "cluster/state/vitals.hpp"
 #include "ops/supervisor/certificate_watch.hpp"
@@ -32,12 +26,16 @@
 #include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/host_level.hpp"
 #include "ops/supervisor/installed_program.hpp"
+#include "ops/supervisor/membership.hpp"
+#include "ops/supervisor/place_changes.hpp"
+#include "ops/supervisor/process_logs.hpp"
+#include "ops/supervisor/readiness.hpp"
 #include "ops/supervisor/spawn.hpp"
-#include "ops/supervisor/stray_watch.hpp"
+#include "ops/supervisor/start_up.hpp"
+#include "ops/supervisor/strays.hpp"
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 #include "ops/supervisor/turn_keeper.hpp"
-#include "ops/supervisor/waiting_sources.hpp"
 #include "pipeline/retention/rule_watch.hpp"
 #include "platform/etcd_upkeep.hpp"
 #include "platform/process_setup.hpp"
@@ -47,50 +45,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kSurveyLimit = 1s;
-constexpr Duration kReadyPause = 50ms;
-constexpr Duration kLogGrace = 5s;
-constexpr Duration kProgressPause = 10s;
-/// A process that has ended this many times in a row is not waited for. It fails a very first
-/// start.
-constexpr uint32_t kHopelessExits = 6;
 constexpr Duration kHousekeepingPause = 2s;
-/// A log that passes this replaces its `.old` copy, and starts again.
-constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
-constexpr const char* kReplaced =
-    "The cluster has a newer facility file, in which other hosts have replaced this one, so it "
-    "runs nothing that has moved. To take part again, it needs that file, with its own name in it, "
-    "and `halvard reload --all`.";
-
-std::string last_line_of(const fs::path& file) {
-  std::string text = fs::exists(file) ? shell::read_file(file) : "";
-  text.erase(text.find_last_not_of('\n') + 1);
-  return text.substr(text.rfind('\n') + 1);
-}
-
 /// As `nohup` leaves SIGHUP.
 bool is_ignored(int signal) {
   struct sigaction action {};
   return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
-/// A copy of a host that starts on another machine would displace the original's processes.
-void refuse_to_be_a_twin(const Cluster& cluster) {
-  if (cluster.facility.first_port == 0 || ask_hosts(cluster, {cluster.host}).empty()) return;
-  throw Error(
-      "another `halvard up` already answers as {} on port {}. If this machine or its data "
-      "directory is a copy, it needs a name of its own and an empty directory",
-      cluster.host, cluster.facility.first_port);
-}
-
-void refuse_another_version(const Cluster& cluster) {
-  const std::vector<std::string> hosts = few_other_hosts(cluster);
-  if (hosts.empty()) return;
-  shell::RealEnv env("version", cluster.network());
-  // Those that run are of one version, so any of them can tell.
-  if (!require_level(env, hosts, kHostAnswerLimit)) require_level(env, hosts);
-}
-
+/// Keeps what runs on this host in step with the cluster, by passing news among its parts.
 class Up {
  public:
   Up(UpOptions options, PreparedDirectory prepared, bool fresh,
@@ -121,22 +83,24 @@ class Up {
   }
 
   void run(bool fresh, bool first, bool may_be_stray) {
-    fresh_ = fresh;
-    first_ = first;
     if (fresh && !is_guessing(cluster_)) {
       const HostRecords others = without_guesses(ask_other_hosts(cluster_));
       take_level(highest_level(cluster_, others));
-      left_out_ = is_left_out(cluster_, others);
+      membership_.find_out(others);
       if (may_be_stray) {
-        stray_watch_.note_return();
+        membership_.note_return();
         for (const auto& [host, record] : others) meet(host, record);
       }
-      if (left_out_ && !replaced_in_) spdlog::info("{}", kAwaitsReload);
+      if (membership_.is_left_out() && !membership_.replaced_in())
+        spdlog::info("{}", kAwaitsReload);
       // Its work may have moved while it was off.
-      if (!is_outside()) agreement_.hear(others);
+      if (!membership_.is_outside()) agreement_.hear(others);
     }
     apply();
-    await_ready();
+    const auto changes_left = [this] {
+      return edits_.left() + makeups_.left() + (remade_ ? supervisor_.replacements_left() : 0);
+    };
+    readiness_.await({fresh, first, logs(), changes_left, [this] { on_ready_(cluster_); }});
     keep_house();
     env_.run();
   }
@@ -147,20 +111,15 @@ class Up {
  private:
   fs::path logs() const { return cluster_.data / "logs"; }
 
-  bool is_outside() const { return replaced_in_ || left_out_; }
-
   /// Gateways store nothing, and tell clients to try again.
   bool is_to_run(const Process& process) const {
-    // A replaced host's disks may have the only copy of something.
-    const bool is_wanted = !replaced_in_ || keeps_disk_in_place(*replaced_in_, process);
-    return process.host == cluster_.host && !left_out_ && is_wanted &&
-           (!guessing_ || process.role == "gateway");
+    return membership_.lets_run(process) && (!guessing_ || process.role == "gateway");
   }
 
   void apply() {
     if (!is_guessing(cluster_)) take_level({});
     if (too_old_ || turns_.stands_down()) return supervisor_.supervise(cluster_, {}, own_program());
-    agreement_.set_outside(is_outside());
+    agreement_.set_outside(membership_.is_outside());
     if (!is_guessing(cluster_)) {
       guessing_.reset();
     } else if (!guessing_) {
@@ -193,42 +152,31 @@ class Up {
 
   void inform_healer() {
     const HostRecord own = record_of(cluster_);
-    healer_.follow({cluster_.facility, guessing_ || is_outside() ? kNoIdentity : own.cluster,
+    healer_.follow({cluster_.facility,
+                    guessing_ || membership_.is_outside() ? kNoIdentity : own.cluster,
                     own.agreed ? own.agreed->changes : own.changes, !own.agreed});
   }
 
-  void heal(const Decision& decision) {
-    HostRecord record = record_of(cluster_);
-    ++record.changes;
-    try {
-      record.places = places_of(carried_out(cluster_.facility, decision));
-      cluster_ = adopt_places(cluster_, record);
-    } catch (const std::runtime_error& error) {
-      return spdlog::error("{}", error.what());
-    }
-    spdlog::warn("{} {}, on the word of {} hosts", decision.by, describe(decision),
-                 decision.witnesses);
+  /// For a change of the places that this host has made, which it tells the others.
+  void announce(std::optional<Cluster> changed) {
+    if (!changed) return;
+    cluster_ = std::move(*changed);
     agreement_.announce_change();
     apply();
   }
 
-  /// Every host comes to the same places, and the first to do so tells the others.
-  void take_up_two_copies() {
-    const Facility& facility = cluster_.facility;
-    if (facility.has_two_copies || facility.piece_copies != pieces::kQuorum || guessing_ ||
-        is_outside())
-      return;
-    HostRecord record = record_of(cluster_);
-    if (record.level.level < kLevel4 || record.agreed) return;
-    ++record.changes;
-    try {
-      record.places = with_two_copies(facility);
-      cluster_ = adopt_places(cluster_, record);
-    } catch (const std::runtime_error& error) {
-      return spdlog::error("{}", error.what());
-    }
-    spdlog::info("pieces have two copies from now on");
-    agreement_.announce_change();
+  void adopt(const HostRecord& record) {
+    std::optional<Cluster> changed = take_places_of(cluster_, record);
+    if (!changed) return;
+    cluster_ = std::move(*changed);
+    membership_.note_adopted_places();
+    apply();
+  }
+
+  void learn(const std::string& host, const HostRecord& record) {
+    std::optional<Cluster> changed = take_former_instruments(cluster_, host, record);
+    if (!changed) return;
+    cluster_ = std::move(*changed);
     apply();
   }
 
@@ -242,16 +190,16 @@ class Up {
     }
     if (order.kind == SupervisorOrder::Kind::kReload) {
       require_fit_program(options_.facility_file, options_.data);
-      if (is_outside())
-        left_out_ = is_left_out(cluster_, without_guesses(ask_other_hosts(cluster_)));
+      if (membership_.is_outside())
+        membership_.find_out(without_guesses(ask_other_hosts(cluster_)));
       read_file_again(std::nullopt, order.at);
-      if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);
-      replaced_in_.reset();
-      stray_watch_.note_reload();
+      if (const auto& record = membership_.replaced_in())
+        cluster_ = apply_file_to(cluster_, *record);
+      membership_.note_reload();
       supervisor_.take_up_installed_program();
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
-      if (guessing_ || is_outside()) throw Error("it has yet to join the cluster");
+      if (guessing_ || membership_.is_outside()) throw Error("it has yet to join the cluster");
       cluster_ = adopt_places(cluster_, record_after(cluster_, order));
       agreement_.announce_change();
     }
@@ -267,7 +215,8 @@ class Up {
     turns_.note_facility_file();
     if (before.facility.former != cluster_.facility.former) agreement_.announce_change();
     // The ingests may be among the processes that wait for the other hosts, which order the edits.
-    if (!guessed && !left_out_) return edits_.reload(cluster_, std::move(again.edits), at);
+    if (!guessed && !membership_.is_left_out())
+      return edits_.reload(cluster_, std::move(again.edits), at);
     edits_.start(cluster_, std::move(again.edits), false);
     if (before.identity != cluster_.identity && before.identity != kNoIdentity)
       spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
@@ -313,60 +262,19 @@ class Up {
       take_level(record.level);
     if (suspends_tokens(cluster_.data) && knows_revocations(cluster_, host, record))
       end_suspension(cluster_.data);
-    if (left_out_ && counts_on(record, cluster_)) {
-      left_out_ = false;
-      // That host's places are taken first.
-      admission_ = env_.after({}, [this] { apply(); });
-    }
-    if (replaced_in_ || !stray_watch_.is_replaced(cluster_, record_of(cluster_), host, record))
-      return;
-    spdlog::warn("{}", kReplaced);
-    replaced_in_ = record;
-    apply();
+    // That host's places are taken first.
+    if (membership_.is_let_in_by(record)) admission_ = env_.after({}, [this] { apply(); });
+    if (membership_.is_replaced_by(host, record)) apply();
   }
 
-  void adopt(const HostRecord& record) {
-    spdlog::info("taking the places of the processes from a host that has seen more changes");
-    try {
-      cluster_ = adopt_places(cluster_, record);
-    } catch (const std::runtime_error& error) {
-      return spdlog::error("{}", error.what());
-    }
-    replaced_in_.reset();
-    apply();
-  }
-
-  void learn(const std::string& host, const HostRecord& record) {
-    try {
-      learn_former_instruments(cluster_, host, record);
-      // Processes read the directory again when its `client.toml` is written.
-      cluster_ = adopt_places(cluster_, record_of(cluster_));
-    } catch (const std::runtime_error& error) {
-      return spdlog::error("{}", error.what());
-    }
-    apply();
-  }
-
-  /// Those that are no longer to run here. Nodes go first, since they restart their workers.
   void end_strays() {
-    bool any = false;
-    for (const Address& address : claimed_addresses(cluster_.run_directory())) {
-      const std::optional<Process> process = cluster_.facility.find(address);
-      if (address == kUpPresence || (process && is_to_run(*process))) continue;
-      std::error_code ignored;
-      fs::remove(drain_marker(cluster_, address), ignored);
-      if (const std::optional<int> pid = cluster_.pid_of(address)) {
-        spdlog::info("ending {}, which no longer belongs on this host", address);
-        ::kill(*pid, SIGKILL);
-        any = true;
-      }
-    }
-    if (any || supervisor_.replacements_left() > 0)
+    if (kill_strays(cluster_, std::bind_front(&Up::is_to_run, this)) ||
+        supervisor_.replacements_left() > 0)
       strays_ = env_.after(1s, [this] { end_strays(); });
   }
 
   void probe(const Process& process, const std::function<void(Supervisor::Condition)>& done) {
-    probe_ = start_survey(env_, cluster_, {process}, kSurveyLimit, [done](const Survey& found) {
+    probe_ = start_survey(env_, cluster_, {process}, kOwnSurveyLimit, [done](const Survey& found) {
       const Finding& finding = found.processes.front();
       const Report& report = finding.report;
       const auto none = [&report](const char* metric) {
@@ -390,8 +298,7 @@ class Up {
     // These pass while a change goes from host to host, so they must not stop it.
     report.parts.push_back(agreement_.report());
     if (guessing_) report.parts.back().problems = {guessing_->problem()};
-    if (left_out_) report.parts.back().problems = {kAwaitsReload};
-    if (replaced_in_) report.parts.back().problems = {kReplaced};
+    if (const char* problem = membership_.problem()) report.parts.back().problems = {problem};
     healer_.add_to(report.parts.emplace_back(Report{.name = "healing"}));
     report.metrics.merge(report.parts.back().metrics);
     turns_.add_to(report);
@@ -400,71 +307,6 @@ class Up {
     certificates_.add_to(report);
     report.parts.push_back({.name = "tables", .problems = table_problems_});
     return report;
-  }
-
-  /// A host of a larger cluster does not wait for the others, which may be started after it.
-  bool is_ready(const Finding& finding, const Survey& found) const {
-    const Process& process = finding.process;
-    if (!fresh_ && finding.pid && !finding.answered && finding.report.state != "starting")
-      return true;
-    if (finding.report.state == kExcludedState || (!first_ && is_hopeless(finding.report.name)))
-      return true;
-    if (cluster_.facility.host_names().size() > 1) {
-      return finding.answered || finding.report.state == kWaitingState ||
-             (process.role == "etcd" && finding.pid);
-    }
-    if (!finding.answered || !fresh_) return finding.answered;
-    // A log node's first complaint, that etcd is not there yet, passes by itself. Others may not.
-    if (process.role == "etcd" || (process.role == "log" && env_.now() < started_ + kLogGrace)) {
-      return finding.report.problems.empty();
-    }
-    return process.role != "root" ||
-           std::ranges::any_of(found.processes, [&](const Finding& other) {
-             return other.process.instrument == process.instrument &&
-                    other.report.state == "leader";
-           });
-  }
-
-  void await_ready() {
-    readiness_ = start_survey(env_, cluster_, own_, kSurveyLimit, [this](const Survey& found) {
-      note_founding(found);
-      std::vector<const Finding*> late;
-      for (const Finding& finding : found.processes) {
-        if (!is_ready(finding, found)) late.push_back(&finding);
-      }
-      const size_t left =
-          edits_.left() + makeups_.left() + (remade_ ? supervisor_.replacements_left() : 0);
-      const bool described = left == 0 || cluster_.facility.host_names().size() > 1;
-      if (late.empty() && described) return on_ready_(cluster_);
-      for (const Finding* finding : late) give_up_if_hopeless(finding->report.name);
-      if (!late.empty() && env_.now() >= next_progress_) {
-        next_progress_ = env_.now() + kProgressPause;
-        const Report& first = late.front()->report;
-        spdlog::info("waiting for {} processes, first {} ({}). {}", late.size(), first.name,
-                     first.state, fmt::join(first.problems, " "));
-      }
-      ready_step_ = env_.after(kReadyPause + own_.size() * 200us, [this] { await_ready(); });
-    });
-  }
-
-  bool is_hopeless(const Address& address) const {
-    return supervisor_.quick_exits(address) >= kHopelessExits;
-  }
-
-  void give_up_if_hopeless(const Address& address) const {
-    if (!first_ || !is_hopeless(address)) return;
-    const fs::path log = logs() / (flat_name(address) + ".log");
-    throw Error("{} cannot start. The last line of {} is:\n{}", address, log.string(),
-                last_line_of(log));
-  }
-
-  void note_founding(const Survey& found) const {
-    const auto has_leader = [](const Finding& finding) {
-      return finding.process.role == "etcd" && finding.answered && finding.report.problems.empty();
-    };
-    if (fs::exists(founded_marker(cluster_)) || std::ranges::none_of(found.processes, has_leader))
-      return;
-    shell::write_private_file(founded_marker(cluster_), "");
   }
 
   std::vector<size_t> own_etcd_members() const {
@@ -477,24 +319,12 @@ class Up {
 
   void keep_house() {
     house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
-    take_up_two_copies();
+    if (!guessing_ && !membership_.is_outside()) announce(take_up_two_copies(cluster_));
     agreement_.compare();
     makeups_.take_notes();
     inform_healer();
-    std::error_code ignored;
-    for (const fs::directory_entry& log : fs::directory_iterator(logs(), ignored)) {
-      if (log.path().extension() != ".log" || log.file_size(ignored) < kMaxLogBytes) continue;
-      fs::copy_file(log, log.path().string() + ".old", fs::copy_options::overwrite_existing,
-                    ignored);
-      fs::resize_file(log, 0, ignored);
-    }
-    const std::vector<Process> members = cluster_.facility.processes("etcd");
-    if (fs::exists(founded_marker(cluster_)) ||
-        std::ranges::count(members, cluster_.host, &Process::host) == 0) {
-      return;
-    }
-    founding_ = start_survey(env_, cluster_, members, kSurveyLimit,
-                             [this](const Survey& found) { note_founding(found); });
+    rotate_logs(logs());
+    founding_.look();
   }
 
   UpOptions options_;
@@ -505,17 +335,14 @@ class Up {
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
                            std::bind_front(&Up::adopt, this), std::bind_front(&Up::learn, this)};
-  Healer healer_{env_, cluster_.host, std::bind_front(&Up::heal, this)};
+  Healer healer_{env_, cluster_.host,
+                 [this](const Decision& decision) { announce(heal_places(cluster_, decision)); }};
   TurnKeeper turns_{env_, options_, cluster_, healer_, std::bind_front(&Up::apply, this)};
   Vitals vitals_{env_};
   ArchiveGrowth growth_{env_};
   CertificateWatch certificates_{env_, cluster_};
   std::optional<Guessing> guessing_;
-  StrayWatch stray_watch_;
-  /// The record that has left this host out, if one has.
-  std::optional<HostRecord> replaced_in_;
-  /// Its file names it, but no other host's does yet. It would run doubles of their processes.
-  bool left_out_ = false;
+  Membership membership_{cluster_};
   /// The cluster's format level is beyond this program's.
   std::optional<std::string> too_old_;
   MakeupLearner makeups_{env_, cluster_, std::bind_front(&Up::remake, this)};
@@ -527,16 +354,9 @@ class Up {
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
   ElectionWatch elections_{env_, cluster_, own_,
                            [this](const Address& member) { supervisor_.replace(member); }};
-  /// Whether nothing was running before.
-  bool fresh_ = true;
-  /// Whether the data directory is new.
-  bool first_ = true;
-  Instant started_ = env_.now();
-  Instant next_progress_ = started_ + kProgressPause;
-  std::shared_ptr<void> readiness_;
+  FoundingWatch founding_{env_, cluster_};
+  Readiness readiness_{env_, cluster_, own_, supervisor_, founding_};
   std::shared_ptr<void> probe_;
-  std::shared_ptr<void> founding_;
-  Pending ready_step_;
   Pending house_step_;
   Pending strays_;
   Pending admission_;
@@ -545,50 +365,19 @@ class Up {
 }  // namespace
 
 void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_ready) {
-  own_program();
-  // A wrong file is refused before anything is made.
-  load_facility(options.facility_file);
-  options.data = fs::weakly_canonical(fs::absolute(options.data));
+  StartUp start = prepare_start(options);
   const fs::path run = options.data / "run";
-  if (!fs::exists(options.data)) shell::make_private_directory(options.data);
-  shell::make_private_directory(run);
-  const shell::Descriptor claim = claim_presence(run, kUpPresence, 0);
-  if (!claim) {
-    throw Error("{} is in use by another `halvard up` (pid {})", options.data.string(),
-                find_presence(run, kUpPresence).value_or(Presence()).pid);
-  }
-  const bool fresh = std::ranges::none_of(claimed_addresses(run), [&](const Address& address) {
-    return address != kUpPresence && find_presence(run, address);
-  });
-  if (fresh) {
-    refuse_to_strand_sources(options.data, options.sources_ended);
-    fs::remove_all(workers_programs(run));
-    note_fresh_start(options.data);
-  }
-  require_level(options.data);
-  forget_disks_in_use(run);
-  allow_adoption(options.data, options.adopt_disks);
-  const bool first = !fs::exists(options.data / kClientFile);
-  const std::optional<Label> label = read_label(options.data);
-  PreparedDirectory prepared =
-      prepare_data_directory(options.facility_file, options.data, options.host);
-  refuse_to_be_a_twin(prepared.cluster);
-  refuse_another_version(prepared.cluster);
-  const bool may_be_stray =
-      fresh && label == read_label(options.data) && !is_guessing(prepared.cluster);
-  shell::make_private_directory(options.data / "logs");
-  if (fresh) check_machine(options.data);
 
   // The workers of a node that dies then become this process's children, and leave no zombies.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::exception_ptr failure;
   {
-    Up up(std::move(options), std::move(prepared), fresh, on_ready);
+    Up up(std::move(options), std::move(start.prepared), start.fresh, on_ready);
     try {
-      up.run(fresh, first, may_be_stray);
+      up.run(start.fresh, start.first, start.may_be_stray);
     } catch (const std::exception&) {
       // Processes that were running before are not this one's to end because of its own trouble.
-      if (!fresh) throw;
+      if (!start.fresh) throw;
       failure = std::current_exception();
     }
     end_everything(run);
