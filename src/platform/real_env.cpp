@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include <atomic>
 #include <list>
@@ -12,6 +11,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "base/thread_pool.hpp"
 #include "base/wall_clock.hpp"
 #include "platform/clock_name.hpp"
 #include "platform/etcd_store.hpp"
@@ -68,7 +68,7 @@ struct RealEnv::State {
   std::optional<MachineShelves> shelves;
   std::optional<Access> access;
   std::optional<Listener> listener;
-  std::map<std::string, asio::thread_pool> lanes;
+  std::map<std::string, ThreadPool> lanes;
 };
 
 RealEnv::RealEnv(Address address, Network network)
@@ -190,22 +190,21 @@ Pending RealEnv::offload(std::function<void()> work, std::function<void()> done)
 Pending RealEnv::offload_in(const std::string& lane, std::function<void()> work,
                             std::function<void()> done) {
   const auto [entry, is_new] = state_->lanes.try_emplace(lane, 1);
-  asio::thread_pool& thread = entry->second;
+  ThreadPool& thread = entry->second;
   if (is_new) {
-    asio::post(thread,
-               [] { ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), kBackgroundNice); });
+    thread.run([] { ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), kBackgroundNice); });
   }
   auto guarded = Pending::guard(std::move(done));
-  asio::post(thread, [&loop = state_->loop, work = std::move(work),
-                      done = std::move(guarded.second)]() mutable {
-    try {
-      std::exchange(work, nullptr)();
-    } catch (...) {
-      loop.post([error = std::current_exception()] { std::rethrow_exception(error); });
-      return;
-    }
-    loop.post(std::move(done));
-  });
+  thread.run(
+      [&loop = state_->loop, work = std::move(work), done = std::move(guarded.second)]() mutable {
+        try {
+          std::exchange(work, nullptr)();
+        } catch (...) {
+          loop.post([error = std::current_exception()] { std::rethrow_exception(error); });
+          return;
+        }
+        loop.post(std::move(done));
+      });
   return std::move(guarded.first);
 }
 

@@ -1,7 +1,5 @@
 #include "adapters/generator/pulse_maker.hpp"
 
-#include <boost/asio/post.hpp>
-
 #include <utility>
 
 namespace halvard::generator {
@@ -24,13 +22,11 @@ PulseMaker::Piece& PulseMaker::next(bool late) {
   while (ahead_.size() < wanted) {
     if (!pool_) pool_.emplace(kThreads);
     // The last piece's memory is used again.
-    std::packaged_task<Piece()> task(
-        [this, index = next_index_++, piece = std::exchange(current_, {})]() mutable {
+    ahead_.push_back(
+        pool_->submit([this, index = next_index_++, piece = std::exchange(current_, {})]() mutable {
           make_(index, piece);
           return std::move(piece);
-        });
-    ahead_.push_back(task.get_future());
-    boost::asio::post(*pool_, std::move(task));
+        }));
   }
   if (ahead_.empty()) {
     make_(next_index_++, current_);

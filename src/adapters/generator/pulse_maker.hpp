@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-
 #include <deque>
 #include <functional>
 #include <future>
@@ -9,6 +7,7 @@
 #include <vector>
 
 #include "adapters/generator/emitter.hpp"
+#include "base/thread_pool.hpp"
 #include "formats/batch.hpp"
 
 namespace halvard::generator {
@@ -39,7 +38,7 @@ class PulseMaker {
   uint64_t next_index_;
   Piece current_;
   std::deque<std::future<Piece>> ahead_;
-  std::optional<boost::asio::thread_pool> pool_;
+  std::optional<ThreadPool> pool_;
 };
 
 }  // namespace halvard::generator

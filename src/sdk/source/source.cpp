@@ -1,8 +1,5 @@
 #include "sdk/source/source.hpp"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
@@ -13,6 +10,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/thread_pool.hpp"
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "formats/unsorted_batches.hpp"
@@ -98,7 +96,7 @@ struct Source::State {
   Pending sort_aside(std::function<void()> work, std::function<void()> done) {
     if (!sorters) sorters.emplace(kSortingThreads);
     auto guarded = Pending::guard(std::move(done));
-    boost::asio::post(*sorters, [this, work = std::move(work), done = std::move(guarded.second)] {
+    sorters->run([this, work = std::move(work), done = std::move(guarded.second)] {
       try {
         work();
         env.post(done);
@@ -302,7 +300,7 @@ struct Source::State {
 
   // Only the source's thread touches these, apart from `env.post`.
   shell::RealEnv env;
-  std::optional<boost::asio::thread_pool> sorters;
+  std::optional<ThreadPool> sorters;
   /// The core, if it has a spool, and the weight that it has been given and not let go of.
   source::SpooledCore* spool = nullptr;
   size_t handed_bytes = 0;

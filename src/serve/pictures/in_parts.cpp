@@ -1,14 +1,10 @@
 #include "serve/pictures/in_parts.hpp"
 
-#include <utility>
-
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
 #include <algorithm>
 #include <atomic>
 #include <latch>
 
+#include "base/thread_pool.hpp"
 #include "platform/cores.hpp"
 
 namespace halvard::gateway {
@@ -38,8 +34,8 @@ void in_parts(uint64_t bins, const std::function<void(WorkPart)>& work) {
       job->done.count_down();
     }
   };
-  static boost::asio::thread_pool pool(kThreads - 1);
-  for (uint32_t other = 1; other < count; ++other) boost::asio::post(pool, take_parts);
+  static ThreadPool pool(kThreads - 1);
+  for (uint32_t other = 1; other < count; ++other) pool.run(take_parts);
   take_parts();
   job->done.wait();
 }

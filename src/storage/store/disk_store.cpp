@@ -7,13 +7,13 @@
 #include <system_error>
 
 #include "base/error.hpp"
+#include "base/thread_pool.hpp"
 #include "formats/log_slicing.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "storage/store/catalog.hpp"
 #include "storage/store/compactor.hpp"
 #include "storage/store/damage_notes.hpp"
 #include "storage/store/faults.hpp"
-#include "storage/store/job_threads.hpp"
 #include "storage/store/journal_reader.hpp"
 #include "storage/store/journal_writer.hpp"
 #include "storage/store/left_to_others.hpp"
@@ -224,18 +224,17 @@ class DiskStore : public Store {
   uint32_t recover() {
     const std::vector<JournalFile> journal = list_journal(files_, options_.directory);
     std::vector<std::future<JournalScan>> surveys;
-    JobThreads job_threads(kSurveyThreads);
+    surveys.reserve(journal.size());
+    ThreadPool threads(kSurveyThreads);
     for (const JournalFile& file : journal) {
-      auto task = std::make_shared<std::packaged_task<JournalScan()>>([this, file] {
+      surveys.push_back(threads.submit([this, file] {
         JournalScan survey = survey_file(files_, options_.directory, file);
         // A killed process may have written what it never synced.
         if (survey.scan && !survey.contents.empty()) {
           files_.open(options_.directory / file.name(), FileSystem::Mode::kWrite)->sync();
         }
         return survey;
-      });
-      surveys.push_back(task->get_future());
-      job_threads.run([task] { (*task)(); });
+      }));
     }
     for (size_t file = 0; file < journal.size(); ++file) adopt(journal[file], surveys[file]);
     return journal.empty() ? 0 : journal.back().number;

@@ -2,10 +2,10 @@
 
 #include <list>
 
+#include "base/thread_pool.hpp"
 #include "storage/store/catalog.hpp"
 #include "storage/store/disk_store.hpp"
 #include "storage/store/entry_cache.hpp"
-#include "storage/store/job_threads.hpp"
 #include "storage/store/read_queue.hpp"
 
 namespace halvard::store {
@@ -64,7 +64,7 @@ class JournalReader {
     size_t rounds = 0;
     /// These look in the caches again at their turn.
     ReadQueue<Waiter> queue;
-    JobThreads job_threads{kThreads};
+    ThreadPool job_threads{kThreads};
   };
 
   const log::Entry* cached(const Slot& slot) const;

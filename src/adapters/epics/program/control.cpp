@@ -1,7 +1,6 @@
 #include "adapters/epics/program/control.hpp"
 
 #include <spdlog/spdlog.h>
-#include <boost/asio/post.hpp>
 
 #include <thread>
 
@@ -32,7 +31,7 @@ Control::Control(Ioc& ioc, Display& display, const cluster::Cluster& cluster,
   ioc.add_number_setting("PRESET:COUNTS", "");
   const auto add_start = [&](const char* name, bool until_finished) {
     ioc.add_command(name, [this, until_finished](const Ioc::Done& done) {
-      boost::asio::post(commands_, [this, settings = read_settings(), until_finished, done] {
+      commands_.run([this, settings = read_settings(), until_finished, done] {
         start(settings, until_finished, done);
       });
     });
@@ -41,7 +40,7 @@ Control::Control(Ioc& ioc, Display& display, const cluster::Cluster& cluster,
   add_start("COUNT", true);
   const auto add_plain = [&](const char* name, const char* command) {
     ioc.add_command(name, [this, command](const Ioc::Done& done) {
-      boost::asio::post(commands_, [this, command, done] {
+      commands_.run([this, command, done] {
         const bool given = give([&] { return json{{"command", command}}; }).has_value();
         display_.refresh();
         done(given);
@@ -105,7 +104,7 @@ void Control::start(const Settings& settings, bool until_finished, const Ioc::Do
   const auto run = answer->at("run").get<RunId>();
   display_.note_start(run);
   if (!until_finished) return done(true);
-  boost::asio::post(waits_, [this, done, run] { done(await(run)); });
+  waits_.run([this, done, run] { done(await(run)); });
 }
 
 bool Control::await(RunId run) {

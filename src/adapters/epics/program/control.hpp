@@ -1,8 +1,7 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-
 #include "adapters/epics/program/display.hpp"
+#include "base/thread_pool.hpp"
 
 namespace halvard::epics {
 
@@ -34,9 +33,9 @@ class Control {
   Display& display_;
   client::FiledApi command_api_;
   client::FiledApi waiting_api_;
-  boost::asio::thread_pool commands_{1};
+  ThreadPool commands_{1};
   /// Another thread, so that a run can be stopped or paused while a write waits for it.
-  boost::asio::thread_pool waits_{1};
+  ThreadPool waits_{1};
 };
 
 }  // namespace halvard::epics

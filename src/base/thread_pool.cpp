@@ -1,12 +1,12 @@
-#include "storage/store/job_threads.hpp"
+#include "base/thread_pool.hpp"
 
-namespace halvard::store {
+namespace halvard {
 
-JobThreads::JobThreads(size_t threads) {
+ThreadPool::ThreadPool(size_t threads) {
   while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
 }
 
-JobThreads::~JobThreads() {
+ThreadPool::~ThreadPool() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
@@ -14,7 +14,7 @@ JobThreads::~JobThreads() {
   changed_.notify_all();
 }
 
-void JobThreads::run(std::function<void()> job) {
+void ThreadPool::run(std::function<void()> job) {
   {
     const std::lock_guard lock(mutex_);
     jobs_.push_back(std::move(job));
@@ -22,7 +22,7 @@ void JobThreads::run(std::function<void()> job) {
   changed_.notify_one();
 }
 
-void JobThreads::work() {
+void ThreadPool::work() {
   for (;;) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
@@ -34,4 +34,4 @@ void JobThreads::work() {
   }
 }
 
-}  // namespace halvard::store
+}  // namespace halvard
