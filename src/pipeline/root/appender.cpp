@@ -1,5 +1,6 @@
 #include "pipeline/root/appender.hpp"
 
+#include "base/check.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::root {
@@ -30,6 +31,8 @@ void Appender::append(Commit commit, const CommitBody& body) {
   if (frame_state_.leap != leap_) commit.earlier_leap = frame_state_.leap;
   if (frame_state_.settings.revision.version == 0) commit.sensors_known = true;
   frame_state_.apply(commit);
+  // Each commit takes one place in both streams, which is how their offsets are matched.
+  HALVARD_CHECK(frame_state_.next == at + 1);
   const SummaryHead head{at, frame_state_.published, encode(commit)};
   const bool left_out = commit.frame && std::ranges::any_of(body.counts, has_bins);
   const Bytes carried = left_out ? Bytes() : encode(body);
@@ -42,6 +45,8 @@ void Appender::append(Commit commit, const CommitBody& body) {
 }
 
 void Appender::on_committed(Offset end) {
+  // Only what was appended is published, and nothing is ever taken back.
+  HALVARD_CHECK(end <= next_ && published_ + (next_ - end) <= frame_state_.next);
   published_ = frame_state_.next - (next_ - end);
   saver_.on_published(published_);
   on_step_();

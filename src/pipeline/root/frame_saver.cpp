@@ -1,5 +1,6 @@
 #include "pipeline/root/frame_saver.hpp"
 
+#include "base/check.hpp"
 #include "base/planted.hpp"
 #include "pipeline/root/composer.hpp"
 
@@ -90,6 +91,7 @@ Summary FrameSaver::pop() {
 }
 
 void FrameSaver::on_saved(Offset end) {
+  HALVARD_CHECK(written_ <= unsaved_.size());
   while (written_ > 0 && unsaved_.front().head.at < end) {
     const Summary saved = pop();
     --written_;

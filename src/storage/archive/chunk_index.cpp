@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
+
 namespace halvard::archive {
 
 std::optional<Extent> ChunkIndex::extent_from(Offset offset) const {
@@ -89,6 +91,7 @@ bool ChunkIndex::forget_if_unused(const Chunk& chunk) {
   bytes_ -= known->second.all_bytes();
   with_holes_.erase(known->first);
   chunks_.erase(known);
+  HALVARD_CHECK(!chunks_.empty() || bytes_ == 0);
   return true;
 }
 

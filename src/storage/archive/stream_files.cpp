@@ -4,6 +4,7 @@
 #include <ranges>
 #include <system_error>
 
+#include "base/check.hpp"
 #include "formats/summary_stream.hpp"
 #include "storage/archive/terms.hpp"
 
@@ -370,6 +371,7 @@ const Path* StreamFiles::new_file_of(const log::Entry& entry, const Origins& ori
 }
 
 void StreamFiles::write(std::span<const log::Entry> entries, const Origins& origins) {
+  HALVARD_CHECK(writable_);
   const auto begins_file = [&](const log::Entry& one) {
     return new_file_of(one, origins) != nullptr;
   };
@@ -417,6 +419,8 @@ void StreamFiles::secure(Draft& draft) {
   if (draft.secured == draft.table.size()) return;
   const Offset from = draft.table[draft.secured].offset;
   files_.verify(draft, batch_bytes());
+  // The log may trim what is held, so that is only what was synced and read back.
+  HALVARD_CHECK(draft.secured == draft.table.size());
   remember(draft.chunk, std::make_shared<const Table>(draft.table));
   hold(draft.chunk, {from, draft.chunk.offsets.end});
 }
@@ -487,6 +491,7 @@ void StreamFiles::replace(std::span<const log::Entry> entries) {
 }
 
 void StreamFiles::rewrite(Extent extent, const std::function<void(log::Entry&)>& change) {
+  HALVARD_CHECK(writable_);
   finish_drafts([&](const Chunk& chunk) { return chunk.key() == extent.chunk.key(); });
   extent = extent_from(extent.offsets.begin).value_or(extent);
   Chunk& chunk = extent.chunk;
@@ -507,6 +512,7 @@ void StreamFiles::rewrite(Extent extent, const std::function<void(log::Entry&)>&
 }
 
 void StreamFiles::remove(const Extent& extent) {
+  HALVARD_CHECK(writable_);
   finish_drafts([&](const Chunk& chunk) { return chunk.key() == extent.chunk.key(); });
   std::unique_lock lock(mutex_);
   index_.drop(extent.offsets);
@@ -516,6 +522,7 @@ void StreamFiles::remove(const Extent& extent) {
 }
 
 void StreamFiles::set_aside(Offset from, Pulse reach, const Path& directory) {
+  HALVARD_CHECK(writable_);
   finish_drafts([](const Chunk&) { return true; });
   // Only this thread changes the index.
   for (const auto& [key, chunk] : std::map(index_.chunks())) {

@@ -103,6 +103,7 @@ class QuorumReader final : public Reader, Peers::Listener {
       return subscriptions_.sources().committed_in(epoch);
     };
     for (; std::optional<Item> item = offers_.take(next, committed_in); ++next) {
+      HALVARD_CHECK(item->offset == next);
       buffer_.push_back(std::move(*item));
     }
     subscriptions_.advance(next);

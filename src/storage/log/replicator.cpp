@@ -67,6 +67,7 @@ void Replicator::announce(bool held) {
 }
 
 void Replicator::send_to(Replica& replica, bool held) {
+  HALVARD_CHECK(announced_ <= committed_ && committed_ <= offered_ && offered_ <= next());
   if (!replica.reachable() || replica.in_flight_bytes >= kMaxInFlightBytes) return;
   if (succeeded_.contains(replica.member)) return;
   std::vector<Entry> entries;
@@ -117,6 +118,8 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
     return contains(replica.synced, committed_);
   };
   while (std::cmp_greater_equal(std::ranges::count_if(replicas_, has_next), kSyncsToCommit)) {
+    // No member can vouch for an entry that it was never sent.
+    HALVARD_CHECK(committed_ < offered_);
     ++committed_;
     if (uncommitted_.front().wakes) woken_ = committed_;
     unannounced_bytes_ += uncommitted_.front().body.size();
@@ -124,6 +127,8 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
     uncommitted_.pop_front();
     ticks_without_commit_ = 0;
   }
+  HALVARD_CHECK(!uncommitted_.empty() || uncommitted_bytes_ == 0);
+  HALVARD_CHECK(!from->in_flight.empty() || from->in_flight_bytes == 0);
   for (Replica& replica : replicas_) {
     std::erase_if(replica.synced, [&](const auto& range) { return range.end <= committed_; });
   }

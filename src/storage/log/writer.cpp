@@ -187,6 +187,8 @@ class ChainWriter final : public Writer, Peers::Listener {
       give_up();
       return;
     }
+    // Only a writer that has recovered the old segment, and still owns the stream, may go on.
+    HALVARD_CHECK(recovered_.has_value() && !takeover_ && !fenced_);
     const bool opening = !replicator_;
     if (opening) {
       replicator_.emplace(peers(), id(), store::SegmentId{chain().stream, chain().claimed},

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.hpp"
 #include "base/find_pulse.hpp"
 #include "pipeline/ingest/placing/reading_time.hpp"
 #include "runtime/wall_clock_uses.hpp"
@@ -164,6 +165,8 @@ void Intake::write(Arrival arrival) {
   }
   if (verdict.refusal.empty()) doubts_.note_saved(stream_.entry_composer()->state(), arrival);
   const uint64_t sequence = arrival.parcel.sequence;
+  // An acknowledgement stands for all parcels up to its own.
+  HALVARD_CHECK(written_.empty() || written_.back().sequence < sequence);
   stream_.take(std::move(arrival.parcel), std::move(*arrival.verdict));
   written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});
 }
@@ -172,6 +175,7 @@ void Intake::acknowledge() {
   source::Ack ack;
   for (; !written_.empty() && stream_.committed(written_.front().end); written_.pop_front()) {
     ack.through = written_.front().sequence;
+    HALVARD_CHECK(unacknowledged_bytes_ >= written_.front().weight);
     unacknowledged_bytes_ -= written_.front().weight;
     ++stream_.counts().acknowledgements;
     stream_.counts().acknowledgement_time += context_.env.now() - written_.front().arrived_at;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.hpp"
 #include "pipeline/ingest/orders/timed_orders.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
@@ -29,6 +30,8 @@ OrderQueue::OrderQueue(Env& env, log::Client& log, blobs::Client& blobs,
       answers_(env, log, blobs, instrument, source, [this] { obey_queued(); }) {}
 
 void OrderQueue::open(EntryComposer& composer) {
+  // No answer outlives the writer whose entries it waits for.
+  HALVARD_CHECK(composer_ == nullptr && obeyed_.empty());
   composer_ = &composer;
   desk_ =
       std::make_unique<OrderDesk>(instrument_, composer, [this] { return order_time_ns(env_); });
@@ -230,6 +233,7 @@ void OrderQueue::obey_queued() {
       ++queued;
       continue;
     }
+    HALVARD_CHECK(obeyed_.empty() || obeyed_.back().end <= composer_->next());
     obeyed_.push_back({composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
     if (was_open && (!state.session.ended.empty() || state.signed_off != signed_off))

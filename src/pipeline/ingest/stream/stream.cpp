@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/check.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::ingest {
@@ -81,6 +82,7 @@ Pending Stream::submit(WriterTask order, Done done) {
 }
 
 void Stream::take_over() {
+  HALVARD_CHECK(!writer_ && !entry_composer_);
   ++counts_.takeovers;
   writer_ =
       log_.write(instrument_.stream_of(source_),
@@ -106,7 +108,9 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   committed_ = next;
   vacant_since_ = env_.now();
   const auto append = [this](log::Entry entry) {
-    writer_->append(std::move(entry));
+    const Offset at = writer_->append(std::move(entry));
+    // Entries name each other by the offsets that the composer expects them to get.
+    HALVARD_CHECK(!entry_composer_ || entry_composer_->next() == at + 1);
     if (entry_composer_ && timing_.era_seen_at)
       entry_composer_->date_era(timing_.era, *timing_.era_seen_at);
     if (source_ == kTimingSource) return;
@@ -162,6 +166,7 @@ void Stream::tell_of_unnoted() {
 }
 
 void Stream::advance(Offset end) {
+  HALVARD_CHECK(entry_composer_ && committed_ <= end && end <= entry_composer_->next());
   committed_ = end;
   tell_of_unnoted();
   orders_.keep_answers(end);
