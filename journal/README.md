@@ -239,6 +239,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Tests that were changed after they had failed](weakened-tests-checked.md)
 - [Building on two cores](build-time.md)
 - [The source in layers](layers.md)
+- [What was split, what was merged, and what stays apart](one-job-a-file.md)
 - [A manual that a newcomer can read](the-manual.md)
 - [Where the manual contradicted itself or the brief](contradictions-in-the-manual.md)
 - [A CI whose verdict repeats](repeatable-ci.md)
