@@ -47,4 +47,10 @@ So a limited token's rights are stored in a new field, and the old one is empty:
 It found no way to read another proposal's bins or records. But a visitor could change masks and histograms during their own run while another proposal's was queued behind it, which then counted none of its 11,724 events.
 The check had stopped at the first run ahead. Settings hold for all runs to come, so it now looks at all of them.
 
-Three smaller things stay. A visitor's frames tell how many late events of another run came with them. A visitor may plan a start days ahead, which keeps other visitors out until staff cancel it. And a sum by `pulses` in another's run is refused with 404 or 403, by whether the histogram's name existed then.
+It also found three smaller holes.
+
+| hole | closed by | not chosen |
+| --- | --- | --- |
+| A visitor's frames told how many late events of another run came with them. | Such a frame is written anew, with only its own run's. That is rare, so it is not cached. | Blanking `late` would hide the visitor's own losses. |
+| A sum by `pulses` in another's run got 404 or 403, by whether the histogram's name existed then. | One place turns every 404 and 403 about past pulses into the same words. The first fix changed only the 404, and its test then told the two apart by their text. | Asking whose the pulses are first needs an index of runs by pulse. As it is, a visitor who misspells a name gets a vaguer message. |
+| A visitor could plan a start days ahead, which kept other visitors out until staff cancelled it. | Timing's writer refuses a visitor's start more than 60 s ahead. | Letting others run before a planned run would number runs out of order. |

@@ -284,6 +284,43 @@ def test_a_visitor_steers_nothing_while_anothers_run_goes_on_or_waits(floor):
         floor.bob.start_run()
 
 
+def test_a_visitors_frames_tell_of_no_other_runs_late_events(floor):
+    other, run = floor.count(floor.bob), floor.start(floor.ann)
+    for pulse, events in (other.first_pulse, 31), (floor.pulse - 12, 4):
+        floor.lab.sources["a"].send_events(pulse, [0] * events, [3_000_000] * events, late=True)
+    floor.lab.flush()
+    floor.play()
+    floor.stop(run)
+    for who, late in (floor.staff, 35), (floor.ann, 4):
+        frames = floor.get(who, "frames?last=1000")["frames"]
+        own = {one["first_pulse"]: one for one in frames if one["run"] == run}
+        assert sum(one["late"] for one in own.values()) == late
+
+
+def test_a_refusal_does_not_tell_what_histograms_another_proposal_had(floor):
+    floor.bob.set_histogram("guess", halvard.Axis("tof", 0, 16000, 2))
+    first = floor.count(floor.bob).first_pulse
+    floor.bob.remove_histogram("guess")
+    floor.play()
+    paths = [
+        f"{route}/{name}?sum=pulses:{first + offset}-{first + 5}"
+        for route in ("histograms", "curves")
+        for name, offset in (("guess", 0), ("wrong", 0), ("guess", 1))
+    ]
+    assert [floor.ask(floor.staff, path)[0] for path in paths] == [200, 404, 404] * 2
+    ((status, _),) = {floor.ask(floor.ann, path) for path in paths}
+    assert status == 403
+
+
+def test_a_visitor_cannot_hold_the_instrument_with_a_run_far_ahead(floor):
+    with pytest.raises(RefusedError, match="at most 60 s ahead"):
+        floor.ann.start_run(at=floor.pulse + 2 * 3600)
+    floor.count(floor.bob)
+    for who, ahead in (floor.ann, 3000), (floor.staff, 2 * 3600):
+        run = who.start_run(at=floor.pulse + ahead)
+        assert floor.ask(who, "commands", {"command": "stop_run", "run": run})[0] == 200
+
+
 def test_only_a_gateway_takes_such_a_token(floor):
     sent = floor.cluster.run(
         "generate", "x", "--seconds", 1, "--run", "--cluster", floor.ann.file, check=False

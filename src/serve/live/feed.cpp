@@ -78,6 +78,9 @@ Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) co
   summary.complete = frame.complete;
   summary.pulses = exposure.periods();
   summary.events = frame.events();
+  for (const auto& [source, gaps] : frame.gaps) {
+    for (const auto& [pulse, events] : gaps.late_by_pulse) summary.late[pulse] += events;
+  }
   summary.charge_uah = json.at("beam_uah");
   return summary;
 }

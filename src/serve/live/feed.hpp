@@ -41,6 +41,8 @@ class Feed {
     RunId run = kNoRun;
     /// The last run that had begun by its window, or `kNoRun` if the feed has seen none that had.
     RunId follows = kNoRun;
+    /// The late events that came with it, by the pulse that they are of.
+    std::map<Pulse, uint64_t> late;
     /// Its JSON without and with the sensors, once someone has needed that.
     mutable std::array<Bytes, 2> withheld;
   };

@@ -298,6 +298,11 @@ Feed::Show LiveState::frames_for(const Scope& scope) {
   return [this, scope](const Feed::Summary& frame) -> std::optional<Bytes> {
     const std::optional<bool> sees = owners_.sees(scope, frame.run);
     if (!sees) return std::nullopt;
+    if (*sees && scope.is_limited() && !frame.late.empty()) {
+      const RunOwner* const owner = owners_.find(scope, frame.run);
+      if (owner == nullptr) return std::nullopt;
+      return with_late_events_of(owner->pulses, frame.json, frame.late);
+    }
     if (*sees) return frame.json;
     // Between runs, the sensors are shown to whoever had the last run.
     const bool is_first_pause = informed_ && feed_.is_of_first_pause(frame);

@@ -22,7 +22,8 @@ RunOwners::Known& RunOwners::known(RunId run) {
 }
 
 void RunOwners::note(const RunPlan& plan) {
-  if (Known& run = known(plan.id); !run.owner) run.owner = RunOwner::of(plan);
+  std::optional<RunOwner>& owner = known(plan.id).owner;
+  owner = RunOwner::of(plan, owner && owner->is_open);
 }
 
 const RunOwner* RunOwners::find(const Scope& scope, RunId run) {

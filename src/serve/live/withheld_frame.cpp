@@ -40,4 +40,14 @@ Bytes withhold(const Bytes& frame, bool keeps_sensors) {
   return Bytes::copy_of(to_text(json));
 }
 
+Bytes with_late_events_of(const PulseRange& run, const Bytes& frame,
+                          const std::map<Pulse, uint64_t>& late) {
+  if (late.empty() || late.begin()->first >= run.begin) return frame;
+  uint64_t events = 0;
+  for (auto one = late.lower_bound(run.begin); one != late.end(); ++one) events += one->second;
+  Json json = Json::parse(frame.text());
+  json["late"] = events;
+  return Bytes::copy_of(to_text(json));
+}
+
 }  // namespace halvard::gateway

@@ -167,7 +167,8 @@ void QueryEngine::work() {
     std::optional<Answer> reply;
     try {
       reply = answer(id, open);
-    } catch (const Refusal& refusal) {
+    } catch (const Refusal& thrown) {
+      const Refusal refusal = open.runs ? open.runs->gate().as_told(thrown) : thrown;
       const Bytes cause = Bytes::copy_of(std::string_view(refusal.what()));
       reply = {.status = refusal.status(), .body = cause, .version = checksum(cause.span()) | 1};
     }

@@ -10,6 +10,17 @@ constexpr size_t kMaxKnownOwners = 65'536;
 
 }  // namespace
 
+Refusal RunGate::as_told(const Refusal& refusal) const {
+  const std::optional<View>& view = question_.view;
+  const bool is_of_the_past = view && (view->span.kind == Span::Kind::kRange ||
+                                       (view->binning && view->span.kind != Span::Kind::kRun));
+  const bool tells =
+      refusal.status() == Status::kNotFound || refusal.status() == Status::kForbidden;
+  if (!question_.scope.is_limited() || !is_of_the_past || !tells) return refusal;
+  return {Status::kForbidden, "{}, or a histogram or a run that the sum needs is not to be had",
+          Scope::outside_your_runs().what()};
+}
+
 std::optional<RunOwner> RunGate::owner_of(RunId id) {
   if (!search_ || search_->run() != id) waiting_since_.reset();
   if (!search_ || search_->run() != id || search_->outdated())

@@ -20,6 +20,9 @@ class RunGate {
   std::optional<bool> sees(RunId run);
   /// A run whose record is lost has an empty one.
   std::optional<RunOwner> owner_of(RunId id);
+  /// Whose pulses are is known only from their sum. So a limited scope gets one refusal for a sum
+  /// that is another's and for one that does not exist.
+  Refusal as_told(const Refusal& refusal) const;
 
  private:
   /// The same, but a run that the scope owns may not say whether it is open.

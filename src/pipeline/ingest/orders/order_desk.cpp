@@ -221,7 +221,7 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   }
   Command saved =
       command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
-  if (auto cause = keep_to_own_runs(saved, state_.closed, *state_.timing))
+  if (auto cause = keep_to_own_runs(saved, instrument_.pulse_hz, state_.closed, *state_.timing))
     return {.error = std::move(*cause)};
   if (is_timed(saved, state_)) return save_timed(std::move(saved), record);
   const bool is_behind_timed =

@@ -5,14 +5,28 @@
 #include "pipeline/ingest/orders/run_planning.hpp"
 
 namespace halvard::ingest {
+namespace {
 
-std::optional<std::string> keep_to_own_runs(Command& command, Pulse closed,
+/// No other visitor can start a run while one is planned.
+constexpr double kFarthestStartS = 60;
+
+}  // namespace
+
+std::optional<std::string> keep_to_own_runs(Command& command, double pulse_hz, Pulse closed,
                                             const TimingState& state) {
   using enum Command::Kind;
   const auto is_others = [&command](const RunPlan& run) {
     return !share_a_proposal(proposals_in(run.fields), command.proposals);
   };
-  if (command.proposals.empty() || std::ranges::none_of(state.runs, is_others)) return std::nullopt;
+  if (command.proposals.empty()) return std::nullopt;
+  const Pulse farthest =
+      next_possible(closed, state) + static_cast<uint64_t>(kFarthestStartS * pulse_hz);
+  if (command.kind == kStartRun && command.at > farthest) {
+    return fmt::format(
+        "a token with proposals can plan a run at most {} s ahead, which is pulse {}",
+        kFarthestStartS, farthest);
+  }
+  if (std::ranges::none_of(state.runs, is_others)) return std::nullopt;
   const Pulse from = std::min(next_possible(closed, state), command.at.value_or(Pulse::max()));
   const bool holds =
       command.kind == kStopRun || command.kind == kPauseRun || command.kind == kResumeRun;
