@@ -6,6 +6,7 @@ find_package(spdlog REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(packages REQUIRED IMPORTED_TARGET libhwy libzstd libxxhash tomlplusplus)
+pkg_check_modules(cjose REQUIRED IMPORTED_TARGET cjose)
 
 add_library(halvard_dependencies INTERFACE)
 target_compile_definitions(halvard_dependencies INTERFACE MSGPACK_NO_BOOST)

@@ -143,6 +143,7 @@ def probes(floor, own, other):
     answered = {
         "": [""],
         "cluster": ["/api/cluster"],
+        "sign-on": ["/api/sign-on"],
         "state": ["state"],
         "health": ["health"],
         "description": ["description"],
@@ -159,7 +160,7 @@ def check_every_route(floor, own, other):
     source = (SERVE / "gateway/gateway.cpp").read_text()
     routes = re.findall(r'Route\{\s*\.name = "(\w*)"', source)
     assert len(routes) == source.count("Route{") > 15
-    routes += re.findall(r'path\[\d\] [!=]= "(\w+)"', source)
+    routes += re.findall(r'path\[\d\] [!=]= "([\w-]+)"', source)
     # The WebSocket has a test of its own.
     assert set(routes) - {"api", "instruments", "live"} == {*refused, *answered}
     for gateway in 0, 1:
@@ -308,8 +309,8 @@ def test_a_refusal_does_not_tell_what_histograms_another_proposal_had(floor):
         for name, offset in (("guess", 0), ("wrong", 0), ("guess", 1))
     ]
     assert [floor.ask(floor.staff, path)[0] for path in paths] == [200, 404, 404] * 2
-    ((status, _),) = {floor.ask(floor.ann, path) for path in paths}
-    assert status == 403
+    answers = [floor.ask(floor.ann, path) for path in paths]
+    assert answers == [(403, answers[0][1])] * 6
 
 
 def test_a_visitor_cannot_hold_the_instrument_with_a_run_far_ahead(floor):

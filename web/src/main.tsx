@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useLayoutEffect } from "preact/hooks";
 import { instrumentPath, learnGateways, refusal, setToken, token } from "./api/http";
+import { finishSignOn } from "./api/sign-on";
 import type { Cluster, Description } from "./api/types";
 import { usePolled } from "./model/hooks";
 import { route } from "./model/route";
@@ -82,4 +83,4 @@ function App() {
   );
 }
 
-render(<App />, document.body);
+void finishSignOn().then(() => render(<App />, document.body));

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
+#include "cluster/access/sign_on_settings.hpp"
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
 #include "cluster/placement/places.hpp"
@@ -252,7 +253,7 @@ Facility load_facility(const toml::table& file) {
       top.table("cluster"),
       {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb", "archive_term_entries",
        "hosts", "racks", "first_port", "credentials", "replace_after_s", "gateway_aliases",
-       "gateway_certificate", "gateway_key", "piece_copies"});
+       "gateway_certificate", "gateway_key", "sign_on", "piece_copies"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers_asked =
@@ -303,6 +304,7 @@ Facility load_facility(const toml::table& file) {
   }
   load_racks(cluster, facility);
   load_aliases(cluster, facility);
+  if (cluster.has("sign_on")) facility.sign_on = load_sign_on(cluster.table("sign_on"));
   if (named && facility.pool.empty()) part_listed_roles(facility);
   const Places places = load_places(file);
   facility.has_two_copies = file.contains("client") ? places.contains(kTwoCopies)

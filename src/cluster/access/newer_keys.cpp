@@ -48,6 +48,7 @@ void set_newer_keys_apart(toml::table& file, const Facility& facility) {
   };
   set_apart("cluster", "archive_term_entries");
   set_apart("the cluster at level 4", "piece_copies");
+  set_apart("the cluster at level 4", "sign_on");
   for (const auto& [name, home] : homes) {
     if (name.starts_with("bank ")) set_apart(name, "pixel_size");
   }

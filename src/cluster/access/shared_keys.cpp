@@ -18,6 +18,7 @@ SharedKeys shared_keys(const Facility& facility) {
   add("piece_copies", facility.piece_copies);
   add("gateways", facility.gateways);
   add("gateway_aliases", facility.gateway_aliases);
+  add("sign_on", facility.sign_on.value_or(SignOnSettings()).values());
   add("racks", facility.racks);
   std::vector<std::string> names;
   for (const Instrument& instrument : facility.instruments) {

@@ -57,6 +57,21 @@ using StreamKeepers = std::map<std::string, std::vector<Address>>;
 /// known.
 using FormerInstruments = std::map<std::string, StreamKeepers>;
 
+/// The facility's OpenID Connect provider; docs/reference/sign-on.md explains each key.
+struct SignOnSettings {
+  std::string issuer;
+  std::string client_id;
+  std::string scope;
+  std::string name_claim;
+  std::string proposals_claim;
+  std::string steer_claim;
+
+  /// Equal only for equal settings.
+  std::vector<std::string> values() const {
+    return {issuer, client_id, scope, name_claim, proposals_claim, steer_claim};
+  }
+};
+
 /// A checked facility file: the instruments, and what runs where.
 struct Facility {
   std::vector<Instrument> instruments;
@@ -118,6 +133,7 @@ struct Facility {
   /// What gateways show to callers who ask for an alias. Both may be empty.
   std::filesystem::path gateway_certificate;
   std::filesystem::path gateway_key;
+  std::optional<SignOnSettings> sign_on;
 
   /// Throws an `Error` that lists the names if there is no such instrument.
   const Instrument& instrument(std::string_view name) const;

@@ -353,6 +353,10 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   };
   // The level may have been raised while this host was off.
   const auto level = [&] { return highest_level(*earlier, others()).level; };
+  if (earlier && cluster.facility.sign_on && !earlier->facility.sign_on &&
+      read_level(data).level < kLevel4 && level() < kLevel4) {
+    throw Error("[cluster.sign_on] needs format level {}; run `halvard level --raise`", kLevel4);
+  }
   std::vector<std::string> problems;
   for (toml::node& node : *description["instrument"].as_array()) {
     toml::table& table = *node.as_table();

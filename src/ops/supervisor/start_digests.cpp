@@ -58,6 +58,8 @@ uint32_t StartDigests::of(const Process& process) const {
       text += fmt::format("{} {} {}", fmt::join(facility.gateway_aliases, " "),
                           facility.gateway_certificate.string(), facility.gateway_key.string());
     }
+    if (const auto& sign_on = cluster_.facility.sign_on)
+      text += fmt::to_string(fmt::join(sign_on->values(), "\n"));
     for (const Instrument& instrument : cluster_.facility.instruments) {
       text += is_own_gateway(cluster_.facility, instrument, process.index) ? " own" : " other";
       if (!instrument.export_pattern.empty()) text += " exports";

@@ -15,6 +15,7 @@
 #include "serve/http/page.hpp"
 #include "serve/http/poll.hpp"
 #include "serve/http/server.hpp"
+#include "serve/sign_on/sign_on.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -65,13 +66,18 @@ class Gateway final : public Role, Site {
         exposed_(cluster.exposed()),
         health_(env, cluster),
         page_(page_directories()) {
+    const cluster::Process self = cluster.facility.processes("gateway").at(index);
+    name_ = self.name();
+    if (const auto& settings = cluster.facility.sign_on) {
+      sign_on_.emplace(env, *settings, cluster.data / "sign-on" / name_,
+                       [this] { page_.set_provider(sign_on_->origins()); });
+      page_.set_provider(sign_on_->origins());
+    }
     for (const Instrument& instrument : cluster.facility.instruments) {
       const bool own = cluster::is_own_gateway(cluster.facility, instrument, index);
       services_.push_back(std::make_unique<InstrumentService>(
           env, cluster, static_cast<Site&>(*this), instrument, own));
     }
-    const cluster::Process self = cluster.facility.processes("gateway").at(index);
-    name_ = self.name();
     server_ = make_server(env, cluster.web_route(self), exposed_, SiteCheck(cluster.gateway_urls()),
                           *this);
     follow_gateways();
@@ -87,6 +93,8 @@ class Gateway final : public Role, Site {
     for (const auto& service : services_) report.parts.push_back(service->report());
     if (access_.suspends_any())
       report.problems.push_back(fmt::format("Its {}.", shell::kSuspendedTokens));
+    if (std::string problem = sign_on_ ? sign_on_->problem() : ""; !problem.empty())
+      report.problems.push_back(std::move(problem));
     return report;
   }
 
@@ -111,13 +119,22 @@ class Gateway final : public Role, Site {
     return urls;
   }
 
+  static void require_level_for_proposals() {
+    if (known_level() < kLevel4)
+      throw Refusal(Status::kUnavailable, "a token with proposals needs format level {}", kLevel4);
+  }
+
   /// The cluster's own user can read all its files, and so may watch without a token.
   shell::Principal identify(const Caller& caller) const {
     const std::string& token = caller.token;
     if (token.empty() && caller.own_user) return {.grants = {{Right::kWatch, "*"}}};
     if (auto principal = access_.check(token)) {
-      if (principal->proposals.empty() || known_level() >= kLevel4) return *principal;
-      throw Refusal(Status::kUnavailable, "a token with proposals needs format level {}", kLevel4);
+      if (!principal->proposals.empty()) require_level_for_proposals();
+      return *principal;
+    }
+    if (sign_on_ && SignOn::looks_signed(token)) {
+      require_level_for_proposals();
+      return sign_on_->check(token);
     }
     if (access_.has_expired(token)) throw Refusal(Status::kUnauthorised, "the token has expired");
     if (access_.is_suspended(token))
@@ -130,10 +147,17 @@ class Gateway final : public Role, Site {
                   token.empty() ? "a token is needed" : "the token is wrong or has been revoked");
   }
 
-  bool is_valid(const std::string& token) override { return access_.check(token).has_value(); }
+  /// Nothing unless the token is valid.
+  std::optional<shell::Principal> holder_of(const std::string& token) const try {
+    return sign_on_ && SignOn::looks_signed(token) ? identify({token}) : access_.check(token);
+  } catch (const Refusal&) {
+    return std::nullopt;
+  }
+
+  bool is_valid(const std::string& token) override { return holder_of(token).has_value(); }
 
   size_t body_limit(std::string_view target, const std::string& token) override {
-    const std::optional<shell::Principal> principal = access_.check(token);
+    const std::optional<shell::Principal> principal = holder_of(token);
     const auto steers = [&](const auto& service) {
       return principal->may(Right::kSteer, service->instrument().name);
     };
@@ -316,6 +340,11 @@ class Gateway final : public Role, Site {
     if (path.size() == 2 && path[1] == "cluster") {
       return overview(request, respond);
     }
+    if (path.size() == 2 && path[1] == "sign-on") {
+      if (sign_on_) require_level_for_proposals();
+      respond(json_response({{"provider", sign_on_ ? sign_on_->describe() : Json()}}));
+      return nullptr;
+    }
     InstrumentService& service = service_for(request);
     Request known = request;
     known.scope = require(route != nullptr ? route->right : Right::kWatch, request.caller,
@@ -426,6 +455,8 @@ class Gateway final : public Role, Site {
   bool exposed_;
   Health health_;
   Page page_;
+  /// The instruments' threads use it.
+  mutable std::optional<SignOn> sign_on_;
   std::vector<std::unique_ptr<InstrumentService>> services_;
   std::unique_ptr<Server> server_;
   Pending following_;

@@ -8,6 +8,7 @@
 #include "serve/gateway/order_history.hpp"
 #include "serve/gateway/run_opening.hpp"
 #include "serve/gateway/sensor_logs.hpp"
+#include "serve/gateway/user_lane.hpp"
 #include "serve/gateway/window_readings.hpp"
 
 namespace halvard::gateway {
@@ -342,7 +343,7 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
   limit_rate(giver.name);
   // A large mask takes tens of milliseconds to read, which no frame should wait for. Nor
   // should another instrument's commands, or another user's.
-  const std::string lane = fmt::format("{}/{}", instrument_->name, giver.name);
+  const std::string lane = fmt::format("{}/{}", instrument_->name, lane_of(giver.name));
   const auto order = std::make_shared<ParsedCommand>(ParsedCommand{
       .body = request.body, .unread = request.unread, .giver = giver, .scope = request.scope});
   const auto steps = std::make_shared<Steps>();

@@ -2,6 +2,7 @@
 
 #include "pipeline/catalogue/reductions.hpp"
 #include "serve/api/limits.hpp"
+#include "serve/gateway/user_lane.hpp"
 
 namespace halvard::gateway {
 
@@ -46,7 +47,7 @@ void ReductionDesk::parse(Errand& errand, const Answer& run) {
     }
   };
   errand.step =
-      env_.offload_in(fmt::format("{}/{}", instrument_->name, errand.giver), read,
+      env_.offload_in(fmt::format("{}/{}", instrument_->name, lane_of(errand.giver)), read,
                       [this, &errand, command, refused] {
                         *refused ? errand.respond(**refused) : save(errand, std::move(*command));
                       });

@@ -1,6 +1,7 @@
 #include "serve/gateway/result_desk.hpp"
 
 #include "base/levels.hpp"
+#include "serve/gateway/user_lane.hpp"
 
 namespace halvard::gateway {
 
@@ -30,7 +31,7 @@ void ResultDesk::parse(Errand& errand, const Answer& run) {
   };
   // The giver's commands have another lane, so that no large result holds up a stop.
   errand.step =
-      env_.offload_in(fmt::format("{}/{}/results", instrument_, errand.giver), read,
+      env_.offload_in(fmt::format("{}/{}/results", instrument_, lane_of(errand.giver)), read,
                       [this, &errand, publication, refused] {
                         *refused ? errand.respond(**refused) : look_at_uses(errand, publication);
                       });

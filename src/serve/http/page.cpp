@@ -40,6 +40,11 @@ void Page::set_gateways(const std::vector<std::string>& gateway_urls) {
   }
 }
 
+void Page::set_provider(const std::vector<std::string>& origins) {
+  provider_.clear();
+  for (const std::string& origin : origins) provider_ += " " + origin;
+}
+
 void Page::load_if_changed() {
   for (const fs::path& directory : directories_) {
     std::error_code missing;
@@ -71,7 +76,8 @@ Response Page::serve(const std::vector<std::string>& path) {
   if (file == files_.end()) throw Refusal(Status::kNotFound, "there is no /{:.200}", name);
   return {.content_type = content_type_of(name),
           .body = {file->second},
-          .headers = {{"Content-Security-Policy", policy_}, {"Referrer-Policy", "no-referrer"}}};
+          .headers = {{"Content-Security-Policy", policy_ + provider_},
+                      {"Referrer-Policy", "no-referrer"}}};
 }
 
 std::vector<fs::path> page_directories() {

@@ -16,8 +16,9 @@ class Page {
   explicit Page(std::vector<std::filesystem::path> directories)
       : directories_(std::move(directories)) {}
 
-  /// The page may connect only to these.
+  /// The page may connect only to these two.
   void set_gateways(const std::vector<std::string>& gateway_urls);
+  void set_provider(const std::vector<std::string>& origins);
 
   /// Throws a `Refusal` if there is no such file.
   Response serve(const std::vector<std::string>& path);
@@ -27,6 +28,8 @@ class Page {
 
   std::vector<std::filesystem::path> directories_;
   std::string policy_;
+  /// It continues `policy_`.
+  std::string provider_;
   std::filesystem::file_time_type built_;
   std::map<std::string, Bytes> files_;
 };

@@ -131,8 +131,15 @@ export class Feed {
       this.leftAt = this.seq ?? this.leftAt;
       this.seq = null;
     }
+    this.followToken();
     this.follow(now);
     if (attentive) this.review();
+  }
+
+  /** After a renewal, the links take the new token one by one, before the old one ends them all. */
+  private followToken(): void {
+    const outdated = this.links.find((link) => link.token !== null && link.token !== token.peek());
+    if (outdated && this.links.every((link) => link.greeted)) this.drop(outdated);
   }
 
   /** Keeps links to the gateways in their order, as far as the second that has not failed. */

@@ -1,13 +1,37 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { refusal, setToken, token } from "../api/http";
+import { describeError, refusal, setToken, token } from "../api/http";
+import { beginSignOn, signOut, type Provider } from "../api/sign-on";
 import type { Cluster } from "../api/types";
+import { usePolled } from "../model/hooks";
+import { notify } from "../model/notices";
 import { addressOf } from "../model/route";
 import { Dialog, Field, Menu, named, type Answers } from "./controls";
 
 export interface TopBarProps {
   cluster: Cluster | null;
   instrument?: string;
+}
+
+const PROVIDER_POLL_MS = 5000;
+
+/** Nothing if the facility has no sign-on. */
+function SignOn() {
+  const { value, error } = usePolled<{ provider: Provider | null }>(
+    "/api/sign-on",
+    PROVIDER_POLL_MS,
+  );
+  const provider = value?.provider;
+  if (!provider) return error === null ? null : <p class="muted">{error}</p>;
+  const begin = () =>
+    void beginSignOn(provider).catch((fault: unknown) => notify("bad", describeError(fault)));
+  return (
+    <p>
+      <button type="button" onClick={begin}>
+        Use my account at {new URL(provider.issuer).hostname}
+      </button>
+    </p>
+  );
 }
 
 function SignIn({ user }: { user: string | null }) {
@@ -19,12 +43,13 @@ function SignIn({ user }: { user: string | null }) {
   return (
     <>
       {token.value !== null && refusal.value === null ? (
-        <button onClick={() => setToken(null)}>Sign out{user && ` ${user}`}</button>
+        <button onClick={signOut}>Sign out{user && ` ${user}`}</button>
       ) : (
         <button onClick={() => setAsking(true)}>Sign in</button>
       )}
       {asking && (
         <Dialog title="Sign in" action="Sign in" onSubmit={signIn} onClose={() => setAsking(false)}>
+          <SignOn />
           <Field label="Token">
             <input
               name="token"
