@@ -25,6 +25,18 @@ TEST(Spreading, ABatchTakesAsManyStripesAsItsSizeNeeds) {
     EXPECT_EQ(plan_pieces(reference_bank(), bytes, bytes / 800, 0).size(), count) << bytes;
 }
 
+TEST(Spreading, ABatchThatIsTooSmallToCutGoesAsOnePieceOnSeparateMachines) {
+  Layout layout = reference_bank();
+  layout.copies = kQuorum;
+  for (const auto& [bytes, count] : {std::pair{16'383U, 0U}, {16'384, 1}, {63'999, 1}, {64'000, 2}})
+    EXPECT_EQ(plan_pieces(layout, bytes, bytes / 800, 0).size(), count) << bytes;
+  const PlannedPiece whole = plan_pieces(layout, 32'000, 40, 7).at(0);
+  EXPECT_EQ(whole.begin, 0);
+  EXPECT_EQ(whole.end, 40);
+  layout.folding.clear();
+  EXPECT_TRUE(plan_pieces(layout, 32'000, 40, 7).empty());
+}
+
 TEST(Spreading, EachPieceOfAHotBankIsFoldedOnOneHost) {
   for (const PlannedPiece& piece : plan_pieces(reference_bank(), 1'600'000, 2000, 0)) {
     EXPECT_EQ(piece.folding_host, std::to_string(piece.begin / 400));

@@ -7,6 +7,17 @@
 namespace halvard::pieces {
 namespace {
 
+/// From this size, a batch that is too small to cut goes as one piece. Inline it would cross the
+/// network three times or more, and be written five times.
+constexpr size_t kLeastUncutBytes = size_t{16} << 10;
+
+/// Whether each node has a log node beside it, so that the first stripe's keepers fold such a
+/// piece. On one machine no port would be spared, and the pieces' syncs cost more than their bytes
+/// save. See journal/one-piece-for-a-quiet-batch.md.
+bool takes_uncut(const Layout& layout) {
+  return layout.copies == kQuorum && !layout.folding.empty();
+}
+
 /// Even pieces, but that a cut moves by under half a piece to where another host's shares begin.
 std::vector<PlannedPiece> spread(const Layout& layout, size_t count, uint32_t blocks,
                                  uint64_t phase) {
@@ -57,7 +68,11 @@ bool folds_stripe(const Layout& layout, const std::string& host, size_t stripe) 
 std::vector<PlannedPiece> plan_pieces(const Layout& layout, size_t bytes, uint32_t blocks,
                                       uint64_t phase) {
   const size_t own = own_stripes(layout);
-  if (own == 0 || blocks == 0 || bytes < own * layout.least_piece_bytes) return {};
+  if (own == 0 || blocks == 0) return {};
+  if (bytes < own * layout.least_piece_bytes) {
+    if (bytes < kLeastUncutBytes || !takes_uncut(layout)) return {};
+    return {{0, blocks}};
+  }
   if (own < layout.stripes.size() && bytes > own * layout.most_piece_bytes) {
     // Half the limit is about what a piece has in even traffic.
     const size_t wanted = 2 * bytes / layout.most_piece_bytes + 1;

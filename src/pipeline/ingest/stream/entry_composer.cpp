@@ -215,8 +215,8 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
     const uint16_t width = widths_.choose(batch.pulse, open_entry(batch.pulse).saved.events);
     if (record.listing.pieces.empty()) {
       record.listing.phase = log::with_width(state_.blocks, width);
-    } else if (!widths_.fills_every_share(record.events)) {
-      // Otherwise its pieces already lie beside workers that all have some of it to fold.
+    } else if (record.listing.pieces.size() == 1 || !widths_.fills_every_share(record.events)) {
+      // Otherwise its several pieces already lie beside workers that all have some of it to fold.
       record.listing.phase = log::with_width(record.listing.phase, width);
     }
   }
