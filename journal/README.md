@@ -35,6 +35,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The cost of a message](cost-of-a-message.md)
 - [What a source costs](cost-of-a-source.md)
 - [A source's large batches](large-batches.md)
+- [What limits twelve instruments at the full rate on one machine](twelve-at-the-full-rate.md)
 - [Fewer wake-ups](fewer-wake-ups.md)
 - [What the fixes since f716f8f8 cost on the main job](cost-of-the-fixes.md)
 - [Where the log's bytes and cores go at a tenth of the rate](where-the-logs-bytes-go.md)
@@ -80,6 +81,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Links: Unix sockets on a host, TLS between hosts, and nothing else](transport.md)
 - [Sending events as pieces](pieces.md)
 - [Trying to break pieces](pieces-proof.md)
+- [One piece for a quiet batch](one-piece-for-a-quiet-batch.md)
 - [Pieces reach the hosts that fold them](pieces-reach-their-folders.md)
 - [One ranking for a piece's hosts](ranking-hosts.md)
 - [One rule for racks](one-rule-for-racks.md)

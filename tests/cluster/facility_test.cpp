@@ -9,6 +9,7 @@
 #include "model/shares/stripe_names.hpp"
 #include "ops/roles/retention.hpp"
 #include "storage/log/placement.hpp"
+#include "storage/pieces/spreading.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -167,6 +168,27 @@ TEST(Facility, OnOneMachineEachArchiveIsBesideACopyOfItsPiecesAndStaysWhereItWas
       }
     }
   }
+}
+
+TEST(Facility, OnOneMachineABankHasNoStripesThatOnlySparePorts) {
+  const std::string banks = R"([[instrument]]
+name = "a"
+pulse_hz = 60
+processes = { workers = 30, nodes = 30 }
+histogram = [{ name = "image" }]
+bank = [
+  { name = "b", width = 8, height = 8, first_id = 0 },
+  { name = "c", width = 8, height = 8, first_id = 100 },
+  { name = "d", width = 8, height = 8, first_id = 200 },
+])";
+  const auto stripes = [&](const std::string& cluster) {
+    return pieces::own_stripes(plan_roster(load(cluster + banks)).layouts.at("a/b"));
+  };
+  std::string hosts = on_hosts();
+  hosts.replace(hosts.find("log = "), 18, "log = \"rack[01-06]\"");
+  hosts.replace(0, 9, "[cluster]\nlogs = 6");
+  EXPECT_EQ(stripes(hosts), 3);
+  EXPECT_EQ(stripes("[cluster]\nlogs = 6\n"), 2);
 }
 
 TEST(Facility, ANewInstrumentMovesNoStreamToOtherArchivers) {

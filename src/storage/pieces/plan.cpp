@@ -214,6 +214,10 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
   const std::vector<Address>& logs = roster.logs;
   if (logs.size() < kCopies || roster.archivers.empty()) return;
   const std::vector<size_t> ring = log::ring_of(roster);
+  // The further stripes that come with two copies spare a hot bank's ports. On one machine they
+  // would only add messages and syncs. See journal/twelve-at-the-full-rate.md.
+  const bool is_one_machine = !beside.empty() && roster.machines.empty();
+  const uint32_t cut_for = is_one_machine ? kCopies : copies;
   size_t dealt = turn;
   // By source, the first keeper of its last stripe.
   std::map<SourceIndex, size_t> homes;
@@ -224,7 +228,7 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
         roster.layouts[instrument.stream_of(source)] = {instrument.sources[source].shares};
     layout.copies = copies;
     size_t& home = homes[source];
-    for (const Share share : stripe_starts(instrument, source, logs.size(), copies)) {
+    for (const Share share : stripe_starts(instrument, source, logs.size(), cut_for)) {
       const uint32_t node = home_node(instrument, source, share);
       home = (node < beside.size() ? beside[node] : std::nullopt)
                  .value_or(ring[dealt++ % ring.size()]);
