@@ -16,8 +16,8 @@ std::string advice(uint64_t seed, std::string_view option, uint32_t copies) {
   return fmt::format("run `storm_main {}{}{}`", seed, option, copies == 3 ? " --three" : "");
 }
 
-/// Under ASan a series would take a quarter of an hour, so each of its seeds is a test by itself.
-/// What a whole series must have covered is the same in every build.
+/// Under ASan a series would take a quarter of an hour, so each of its seeds is a test by itself,
+/// and CI leaves the series out. What a whole series must have covered is the same in every build.
 #ifdef __SANITIZE_ADDRESS__
 constexpr bool kSeedBySeed = true;
 #else
@@ -58,17 +58,10 @@ StormOutcome weather(Crowd crowd, uint64_t seed, uint32_t copies) {
   return outcome;
 }
 
-template <class Parameter>
-class SeriesTest : public testing::TestWithParam<Parameter> {
-  void SetUp() override {
-    if (kSeedBySeed) GTEST_SKIP() << "EachStorm runs these seeds";
-  }
-};
-
 /// By batch, and by the copies of a piece.
-class Storms : public SeriesTest<std::tuple<uint64_t, uint32_t>> {};
+class Storms : public testing::TestWithParam<std::tuple<uint64_t, uint32_t>> {};
 /// By the copies of a piece.
-class StormSeries : public SeriesTest<uint32_t> {
+class StormSeries : public testing::TestWithParam<uint32_t> {
  protected:
   static std::vector<StormOutcome> weather_all(Crowd crowd) {
     std::vector<StormOutcome> outcomes;
