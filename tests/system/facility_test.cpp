@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "formats/tree_messages.hpp"
 #include "storage/log/messages.hpp"
 #include "storage/pieces/messages.hpp"
@@ -74,54 +76,73 @@ TEST(ALeaderThatWakes, HasNoOldWindowFoldedAgainThoughItIsSlowToReadWhatWasPubli
   EXPECT_GE(std::ranges::min(asked[leader]).value, recent.value);
 }
 
-TEST(AHotBankThatMoves, CrossesTwiceToFourHostsAndIsCountedExactlyThoughOneLosesPower) {
+struct HotBankPlan {
+  size_t hosts = 0;
+  size_t nodes = 0;
+  size_t stripes = 0;
+  /// Of all that is relayed: the hot bank's largest stripe, and a little of the other banks.
+  double most_by_one_relay = 0;
+
+  friend std::ostream& operator<<(std::ostream& out, const HotBankPlan& plan) {
+    return out << plan.hosts << " hosts " << plan.nodes << " nodes";
+  }
+};
+
+class AHotBankWithTwoCopies : public testing::TestWithParam<HotBankPlan> {};
+
+TEST_P(AHotBankWithTwoCopies, CrossesTwiceToHostsOfItsOwnAndIsCountedExactlyThoughOneLosesPower) {
   spdlog::set_level(spdlog::level::off);
-  SimulatedFacility facility({.hosts = 8,
+  const HotBankPlan plan = GetParam();
+  SimulatedFacility facility({.hosts = plan.hosts,
                               .pulses = 120,
-                              .processes = "workers = 32, nodes = 32",
+                              .processes = fmt::format("workers = {0}, nodes = {0}", plan.nodes),
                               .hot_share = 0.8,
                               .hot_pulses = 30});
   ASSERT_TRUE(facility.start());
-  for (auto& [name, host] : facility.hosts()) host.carried_bytes = 0;
-  facility.world().run_for(490ms);
-  std::multimap<uint64_t, std::string, std::greater<>> by_bytes;
-  uint64_t relayed = 0;
-  uint64_t fetched = 0;
   for (auto& [name, host] : facility.hosts()) {
-    relayed += host.sent[pieces::Put::kType].bytes;
-    fetched += host.sent[pieces::Fetched::kType].bytes;
+    host.carried_bytes = 0;
+    host.sent.clear();
+  }
+  std::set<std::string> seen;
+  size_t once = 0;
+  size_t again = 0;
+  for (const Address& node : facility.logs().roster().logs) {
+    facility.world().tamper(node, [&](const Message& message) {
+      std::ignore = dispatch(message, [&](const pieces::Put& put) {
+        (seen.emplace(encode(put.label.name).text()).second ? once : again) += put.blocks.size();
+      });
+    });
+  }
+  facility.world().run_for(490ms);
+  // A piece whose keeper is late also goes to a spare.
+  EXPECT_LT(again, once / 50);
+
+  double relayed = 0;
+  for (auto& [name, host] : facility.hosts()) relayed += host.sent[pieces::Put::kType].bytes;
+  std::multimap<uint64_t, std::string, std::greater<>> by_bytes;
+  size_t keepers = 0;
+  for (auto& [name, host] : facility.hosts()) {
+    EXPECT_LT(host.sent[pieces::Put::kType].bytes, relayed * plan.most_by_one_relay) << name;
+    EXPECT_EQ(host.sent[pieces::Fetched::kType].bytes, 0U) << name;
+    uint64_t taken = host.carried_bytes;
+    for (const auto& [type, traffic] : host.sent) taken -= traffic.bytes;
+    // The smallest stripe has a fifth of the hot bank.
+    keepers += taken > relayed * 0.16 ? 1 : 0;
     by_bytes.emplace(host.carried_bytes, name);
   }
+  EXPECT_EQ(keepers, 2 * plan.stripes);
   // One stripe would have a relay that carries 1.6 times all that is relayed.
-  EXPECT_LT(by_bytes.begin()->first, relayed * 1.1);
-  EXPECT_LT(fetched, relayed / 10);
+  EXPECT_LT(by_bytes.begin()->first, relayed * 1.05);
   facility.strike(by_bytes.begin()->second, Fault::kPowerLoss, 1s);
   ASSERT_TRUE(facility.finish(10s));
   EXPECT_EQ(facility.arrivals().size(), 20U);
   EXPECT_EQ(facility.miscounted(), 0U);
 }
 
-TEST(AHotBankThatMoves, OfFiveNodesHasThreeStripesAndIsCountedExactlyThoughAHostLosesPower) {
-  spdlog::set_level(spdlog::level::off);
-  SimulatedFacility facility({.hosts = 8,
-                              .pulses = 120,
-                              .processes = "workers = 40, nodes = 40",
-                              .hot_share = 0.8,
-                              .hot_pulses = 30});
-  ASSERT_TRUE(facility.start());
-  facility.world().run_for(490ms);
-  std::multimap<uint64_t, std::string, std::greater<>> by_bytes;
-  uint64_t relayed = 0;
-  for (auto& [name, host] : facility.hosts()) {
-    relayed += by_bytes.emplace(host.sent[pieces::Put::kType].bytes, name)->first;
-  }
-  // With two stripes, one relay would have half.
-  EXPECT_LT(by_bytes.begin()->first, relayed * 0.42);
-  facility.strike(by_bytes.begin()->second, Fault::kPowerLoss, 1s);
-  ASSERT_TRUE(facility.finish(10s));
-  EXPECT_EQ(facility.arrivals().size(), 20U);
-  EXPECT_EQ(facility.miscounted(), 0U);
-}
+INSTANTIATE_TEST_SUITE_P(, AHotBankWithTwoCopies,
+                         testing::Values(HotBankPlan{8, 32, 2, 0.47}, HotBankPlan{8, 40, 3, 0.38},
+                                         HotBankPlan{16, 16, 2, 0.47},
+                                         HotBankPlan{16, 40, 2, 0.5}));
 
 TEST(AHotBankThatMoves, IsRelayedByMostHostsAndCountedExactlyThoughOneLosesPower) {
   spdlog::set_level(spdlog::level::off);
