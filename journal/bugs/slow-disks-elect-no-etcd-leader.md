@@ -7,7 +7,7 @@ We saw it again in 1 of 40 tries. All three members were then `electing`, and no
 
 **Cause** The old leader usually outlasts such disks. Once it is lost, no other is elected: a voter syncs before it answers, and the candidate begins a new term after 250 to 450 ms.
 
-**Fix** `halvard up` looks at its members every 2 s. One that has written to its log in eight looks without a leader is losing elections, since a member that is cut off gets no pre-votes and writes nothing.
+**Fix** `halvard up` looks at its members every 2 s. One whose logged term has risen in eight looks without a leader is losing elections, since a member that is cut off gets no pre-votes and begins no term.
 It is restarted with a timeout of 3 s. Once all three have had a leader for ten minutes, they go back to 250 ms, a minute apart.
 
 **On the way**
@@ -15,6 +15,7 @@ It is restarted with a timeout of 3 s. Once all three have had a leader for ten 
 - We first blamed swaps that won after their call had given up, and are then made again. That happens, but only costs time.
 - A longer timeout for good would slow every takeover that follows the loss of the leader's host.
 - The first version watched the term in a member's status. A member that starts without a leader answers no call at all, so it saw nothing.
+- The second counted any write to the log, and so [restarted members that were only stalled](failures-in-repeated-runs.md#the-test-of-adding-an-instrument-when-the-disk-stalls).
 
 **Cost** One call to each member every 2 s. While members are patient, a lost leader takes 3 to 6 s to replace. Syncs of over about 6 s still elect none.
 

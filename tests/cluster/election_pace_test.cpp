@@ -12,9 +12,9 @@ using Look = ElectionPace::Look;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Look kVoting{.wrote = true};
-constexpr Look kOneAway{.wrote = true, .any_has_leader = true};
-constexpr Look kWell{.wrote = true, .any_has_leader = true, .all_have_leader = true};
+constexpr Look kVoting{.voted = true};
+constexpr Look kOneAway{.voted = true, .any_has_leader = true};
+constexpr Look kWell{.voted = true, .any_has_leader = true, .all_have_leader = true};
 
 /// The seconds at which it restarts the member in an hour.
 std::vector<int64_t> restarts(const std::function<Look(int64_t second)>& look_at,

@@ -144,13 +144,13 @@ def test_an_etcd_member_returns_empty_or_damaged(experiment, damage):
 
 
 @contextlib.contextmanager
-def ailing(cluster, member, calls, effect):
+def ailing(cluster, member, calls, effect, names="*"):
     """Gives these system calls on the member's files an effect, in strace's words.
 
     Yields a function that tells whether any has had it. etcd makes its calls itself, so no
     preloaded library would see them.
     """
-    files = [f"--trace-path={file}" for file in (cluster.data / member["name"]).rglob("*")]
+    files = [f"--trace-path={file}" for file in (cluster.data / member["name"]).rglob(names)]
     options = ["-f", f"--trace={calls}", f"--inject={calls}:{effect}", *files]
     log = cluster.directory / f"{member['name']}.strace"
     tracer = Child(["strace", *options, "-p", member["pid"]], log, None)
@@ -209,6 +209,21 @@ def test_etcd_elects_a_leader_though_each_sync_outlasts_an_election(start_cluste
 
     wait_for(has_leader, "a leader", timeout=2 * PATIENCE, pause=0.5)
     assert "(DELAYED)" in trace.read_text()
+
+
+def test_etcd_is_not_restarted_while_a_stall_silences_it_and_its_leader_lasts(cluster):
+    members = cluster.status("etcd")
+    with contextlib.ExitStack() as stack:
+        # A member answers no call while it syncs its database, but goes on writing to its log.
+        stalls = [ailing(cluster, member, SYNCS, "delay_enter=12s", "db") for member in members]
+        felt = [stack.enter_context(stall) for stall in stalls]
+        # Every writer then keeps trying to change its quorum.
+        for node in cluster.status("log")[:2]:
+            cluster.signal(node, signal.SIGKILL)
+        time.sleep(30)
+        assert all(has_felt() for has_felt in felt)
+    cluster.wait_for_health()
+    assert [one["pid"] for one in cluster.status("etcd")] == [one["pid"] for one in members]
 
 
 def test_an_etcd_members_disk_is_slow(experiment):

@@ -11,9 +11,8 @@ constexpr size_t kLooksApart = std::chrono::minutes(1) / ElectionPace::kLookEver
 }  // namespace
 
 bool ElectionPace::wants_change(const Look& look) {
-  // Without a leader it writes only votes. Those follow a majority's pre-votes, so a member that is
-  // cut off writes none.
-  if (look.wrote && !look.any_has_leader) ++failures_;
+  // A term follows a majority's pre-votes, so a member that is cut off begins none.
+  if (look.voted && !look.any_has_leader) ++failures_;
   if (had_leader_ && look.any_has_leader) failures_ = 0;
   had_leader_ = look.any_has_leader;
   calm_looks_ = look.patient && look.all_have_leader ? calm_looks_ + 1 : 0;

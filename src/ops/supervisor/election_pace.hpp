@@ -14,8 +14,8 @@ class ElectionPace {
 
   struct Look {
     bool patient = false;
-    /// Whether it has written to its log since the last look.
-    bool wrote = false;
+    /// Whether its term has risen since the last look.
+    bool voted = false;
     bool any_has_leader = false;
     /// If so, the other two could do without this member.
     bool all_have_leader = false;

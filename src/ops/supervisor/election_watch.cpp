@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include <algorithm>
 #include <fstream>
 
+#include "ops/supervisor/etcd_term.hpp"
 #include "platform/etcd_client.hpp"
 
 namespace halvard::cluster {
@@ -21,17 +21,6 @@ fs::path patience_mark(const Cluster& cluster, const Process& member) {
 bool is_patient(const Cluster& cluster, const Process& member) {
   std::error_code unreadable;
   return fs::exists(patience_mark(cluster, member), unreadable);
-}
-
-/// A member answers no call until it has had a leader, so only its files show that it votes.
-fs::file_time_type last_write(const fs::path& directory) {
-  fs::file_time_type last = fs::file_time_type::min();
-  std::error_code gone;
-  for (fs::directory_iterator file(directory / "member" / "wal", gone);
-       file != fs::directory_iterator(); file.increment(gone)) {
-    if (file->path().extension() == ".wal") last = std::max(last, file->last_write_time(gone));
-  }
-  return last;
 }
 
 }  // namespace
@@ -75,21 +64,20 @@ void ElectionWatch::ask(size_t member) {
 void ElectionWatch::judge(const Process& member) {
   Watched& watched =
       watched_.try_emplace(member.index, Watched{ElectionPace(member.index)}).first->second;
-  const fs::file_time_type written_at = *watched.found;
+  const uint64_t term = *watched.found;
   if (!watched.looking.waiting() && led_.empty()) {
     // Its disk may hang.
     watched.looking = env_.offload_in(
         "elections",
         [found = watched.found, directory = cluster_.data_of(member.address())] {
-          *found = last_write(directory);
+          *found = logged_term(directory);
         },
         [] {});
   }
-  const ElectionPace::Look look{
-      .patient = is_patient(cluster_, member),
-      .wrote = std::exchange(watched.written_at, written_at) != written_at,
-      .any_has_leader = !led_.empty(),
-      .all_have_leader = led_.size() == env_.etcd().members()};
+  const ElectionPace::Look look{.patient = is_patient(cluster_, member),
+                                .voted = std::exchange(watched.term, term) < term,
+                                .any_has_leader = !led_.empty(),
+                                .all_have_leader = led_.size() == env_.etcd().members()};
   if (!watched.pace.wants_change(look)) return;
   if (std::error_code failed; look.patient) {
     fs::remove(patience_mark(cluster_, member), failed);

@@ -26,13 +26,11 @@ class ElectionWatch {
                 Restart restart);
 
  private:
-  using FileTime = std::filesystem::file_time_type;
-
   struct Watched {
     ElectionPace pace;
-    /// When it last wrote to its log, as of the last tick and as another thread has since found.
-    FileTime written_at;
-    std::shared_ptr<std::atomic<FileTime>> found = std::make_shared<std::atomic<FileTime>>();
+    /// The term in its log, as of the last tick and as another thread has since found.
+    uint64_t term = 0;
+    std::shared_ptr<std::atomic<uint64_t>> found = std::make_shared<std::atomic<uint64_t>>();
     Pending looking;
   };
 
