@@ -92,7 +92,20 @@ With two copies, `halvard archive write-off` said that the log does not give the
 The test stops two hosts for good, under 3 s apart, and counts on the streams having left the first meanwhile. The frames' stream still had copies on a lost host 25 s later.
 It failed again in 2 of 12 runs at a load of about 80, and `halvard log list` showed the frames' stream recovering in both. In one the root said that an entry may have been saved, and that log-3 did not answer. In the other it said only that the stream was being opened.
 So both lost log nodes were in one listed quorum, which no promise covers, and the status rightly asks for `halvard log give-up`. The list hides that, since it shows the segments' nodes and not the quorums.
-**Open.** A version of the test that gave that order when the status asked passed 18 of 18, of which one needed it. A second reader, a model, found it weaker, since streams that never leave the lost node could pass. So it was undone. The write-off's error blamed a cluster that was not running, and now points to the status.
+A version of the test that gave that order when the status asked passed 18 of 18, of which one needed it. A second reader, a model, found it weaker, since streams that never leave the lost node could pass. So it was undone. The write-off's error blamed a cluster that was not running, and now points to the status.
+
+**Why only this test.** We first tried to repeat it by killing two log nodes that all hosts knew. Every stream opened by itself: a node that leaves the file gets another host and an empty disk, which answers for it.
+Here the survivors never read the file that adds log-3, so nothing will ever answer in its name. Pausing etcd around the two losses repeats it every time.
+
+| idea | why, or why not |
+| --- | --- |
+| A writer tells the other members that it has left a silent one, which needs no etcd. | It could then never go back to that node while etcd is away. It also [ends a takeover on one fenced node](earlier-boot-stays-in-a-quorum.md), and two losses at once would still wait. Not built. |
+| Recovery counts a member that it does not know as an empty disk. | A host that has yet to read the new file knows no better. With one disk lost, it would drop an entry that the new node has. Not built. |
+| The write-off gives that node up. | Chosen. It already ends the archivers' wait for such a host, on the same word from the operator. |
+
+**Fix.** `archive check` and `archive write-off` name each stream whose recovery has stood still for 5 s with a member that is not in the file. The write-off gives that member up, unless a host is silent or knows more log nodes.
+The old test is unchanged, but would now pass though its streams never left the lost node. So `TwoLossesTest` requires that in simulation, and holds the wait too.
+`test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file` failed before the fix. The old test with etcd paused failed 3 runs of 3 before it, and none of 3 after.
 
 ## Once, in the independent check on eight hosts at a load of 90
 
@@ -106,4 +119,18 @@ The first failure left that run going, and the other seven share its cluster. Th
 
 ## The test of adding an instrument, when the disk stalls
 
-`halvard up` restarts a member of etcd whose elections keep failing, and the test then sees a changed pid. **Open.** For a while it excused such a restart. A second reader found that weaker, so it was undone.
+`halvard up` restarts a member of etcd whose elections keep failing, and the test then sees a changed pid. For a while it excused such a restart. A second reader found that weaker, so it was undone.
+
+**Cause.** `halvard up` took a member for voting if it wrote to its log while none said that it had a leader. But a member answers no call while it syncs its database, and goes on logging proposals meanwhile.
+So a stall could restart all three at once, under a leader that had never changed. The first failure kept no terms, so it is only likely to have been this.
+
+| each sync delayed by, for 28 to 36 s | the members' term | restarted |
+| --- | --- | --- |
+| 1.2, 2.5, 3, 4 or 8 s, in all files | stayed 2 | no |
+| 12 s in the database, with hardly any proposals | stayed 2 | no |
+| 12 s in the database, while writers kept trying to swap | 4 after the restarts | all three |
+
+**Fix.** It now reads the term from the member's log, and only a rise counts. The status call cannot give it, and etcd's metrics would need another port.
+`test_etcd_is_not_restarted_while_a_stall_silences_it_and_its_leader_lasts` failed before the fix.
+
+**What stays.** If elections really fail for 16 s, the members are still restarted, since etcd cannot change its timeout while it runs.

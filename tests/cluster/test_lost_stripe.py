@@ -1,5 +1,6 @@
 """A new host adds a stripe, of which only the hosts that have read the new file know."""
 
+import re
 import time
 
 import pytest
@@ -64,4 +65,48 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts,
     assert checked.returncode == 1
     assert "of small/bank1/stripe-03 are in no archive" in checked.stdout
     cluster.run("archive", "write-off", "small", "--yes", *survivor)
+    wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")
+
+
+def test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list((1, 2, 9))
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    hosts.describe_as_one_list((1, 2, 4, 9))
+    new = hosts.start(4)
+    wait_for(lambda: new.lines, "the new host")
+    cluster.run("reload")
+    lost = [cluster.process(name=name, state="running") for name in ("log-2", "log-3")]
+    assert [one["host"] for one in lost] == [f"{hosts.stem}9", f"{hosts.stem}4"]
+
+    def one_quorum_has_both():
+        cluster.generate(0.2)
+        return re.search(r"log-2, log-3\n(?!  from)", cluster.run("log", "list").stdout)
+
+    writers = cluster.roll_call(roles=("root", "ingest"))
+    with cluster.paused(*(one for one in writers if one["host"] != f"{hosts.stem}9")):
+        wait_for(one_quorum_has_both, "a stream on both log nodes")
+        # No stream can leave the first log node before the second goes.
+        with cluster.paused(*cluster.status("etcd")[:2]):
+            new.stop()
+            cluster.up.stop()
+
+    hosts.describe_as_one_list((1, 2, 5))
+    hosts.ups[5] = hosts.start(5)
+    wait_for(lambda: hosts.ups[5].lines, "the replacement")
+    survivor = ("--cluster", hosts.data(1) / "client.toml")
+    cluster.run("reload", "--all", *survivor)
+    wait_for(lambda: "may have been saved, and log-3 does not" in hosts.status_of(1), "a wait")
+
+    checked = cluster.run("archive", "check", "small", *survivor, check=False)
+    assert checked.returncode == 1
+    assert "cannot be opened without log-3" in checked.stdout
+    with cluster.paused({"pid": hosts.ups[2].pid}):
+        refused = cluster.run("archive", "write-off", "small", "--yes", *survivor, check=False)
+    assert f"a log node that {hosts.stem}2 knows of may still have" in refused.stderr
+    assert "gave up" not in cluster.run("log", "list", *survivor).stdout
+
+    cluster.run("archive", "write-off", "small", "--yes", *survivor)
+    assert "gave up log-3" in cluster.run("log", "list", *survivor).stdout
     wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")

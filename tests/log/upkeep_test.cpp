@@ -108,6 +108,50 @@ TEST_F(UpkeepTest, AnOperatorCanGiveUpANodeThatARecoveryWaitsFor) {
   EXPECT_EQ(chain().orders.at(0).reason, "fire");
 }
 
+/// Two members are lost a second apart, the second with the writer. Only the second is replaced.
+class TwoLossesTest : public UpkeepTest {
+ protected:
+  TwoLossesTest() : UpkeepTest(4) {}
+
+  TestWriter& heir_after_losses(bool etcd_is_slow) {
+    TestWriter& writer = open_writer("a");
+    write(writer, 5);
+    const Quorum quorum = chain().quorums.at(0);
+    gone = quorum[0].address;
+    if (etcd_is_slow) world.cut("a", "etcd");
+    world.kill(gone);
+    write(writer, 5);
+    world.run_for(1s);
+    world.kill("a");
+    const auto replaced =
+        static_cast<size_t>(std::ranges::find(known, quorum[1].address) - known.begin());
+    logs.replace_disk(replaced);
+    world.restart(quorum[1].address);
+    std::erase(known, gone);
+    TestWriter& heir = start_writer("b");
+    world.run_for(40s);
+    return heir;
+  }
+
+  std::vector<Address> known = logs.roster().logs;
+  Address gone;
+};
+
+TEST_F(TwoLossesTest, NeedNoOrderIfTheWriterCouldLeaveTheFirst) {
+  EXPECT_EQ(heir_after_losses(false).opened_at, Offset{10});
+  EXPECT_THAT(unknown_members(chain(), known), testing::IsEmpty());
+}
+
+TEST_F(TwoLossesTest, InOneQuorumWaitOnlyForTheNodeThatNoHostKnows) {
+  TestWriter& heir = heir_after_losses(true);
+  ASSERT_FALSE(heir.opened_at);
+  EXPECT_THAT(unknown_members(chain(), logs.roster().logs), testing::IsEmpty());
+  ASSERT_THAT(unknown_members(chain(), known), testing::ElementsAre(gone));
+  EXPECT_TRUE(give_up(gone));
+  time_until([&] { return heir.opened_at.has_value(); }, 4s);
+  EXPECT_EQ(heir.opened_at, Offset{10});
+}
+
 TEST_F(UpkeepTest, AChainThatEtcdHasForgottenComesBackFromTheLogNodes) {
   write(open_writer("a"), 5);
   const Bytes old = stored_chain().value;

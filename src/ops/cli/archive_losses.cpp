@@ -11,6 +11,7 @@
 #include "ops/cli/known_runs.hpp"
 #include "ops/cli/lost_settings.hpp"
 #include "ops/cli/note_order.hpp"
+#include "ops/cli/recoveries.hpp"
 #include "ops/cli/user_name.hpp"
 #include "pipeline/root/write_off.hpp"
 #include "serve/offline/ask_archivers.hpp"
@@ -81,7 +82,8 @@ class Losses {
       : cluster_(cluster),
         instrument_(cluster.facility.instrument(choice.instrument)),
         roster_(cluster.facility.roster()),
-        env_("archive-check", cluster.network()) {
+        env_("archive-check", cluster.network()),
+        stuck_(env_, cluster, instrument_.name) {
     count_copies();
     find_losses(choice);
   }
@@ -97,7 +99,8 @@ class Losses {
       fmt::print("Recent entries of {} are on no known host. They went to a log node after {}.\n",
                  stream, process_name("log", known_logs - 1));
     }
-    bool sound = unseen.empty() && stranded_.empty();
+    stuck_.print();
+    bool sound = unseen.empty() && stranded_.empty() && !stuck_.any();
     for (const auto& [stream, copies] : streams_)
       sound = print_weak_copies(stream, copies) && sound;
     if (losses_.empty()) {
@@ -113,8 +116,10 @@ class Losses {
         fmt::print(": pulses {} up to {}", loss.pulses->told.begin, loss.pulses->told.end);
       }
       fmt::print(".\n");
-      print_waiting_sources(loss);
+      if (!stuck_.any()) print_waiting_sources(loss);
     }
+    // The rest is read from the log.
+    if (stuck_.any()) return false;
     print_runs();
     print_doubtful_runs();
     settings().print();
@@ -123,12 +128,14 @@ class Losses {
 
   /// Whether something is left to write off.
   bool any_open() {
-    return !stranded_.empty() || !std::ranges::all_of(losses_, &Loss::written_off) ||
-           !orders().empty() || (!losses_.empty() && settings().any());
+    return stuck_.any() || !stranded_.empty() ||
+           !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty() ||
+           (!losses_.empty() && settings().any());
   }
 
   /// Why what is missing may not be lost, or nothing. Any archiver may hold any stream.
   std::string doubt() const {
+    if (std::string doubt = stuck_.doubt(); !doubt.empty()) return doubt;
     for (const auto& [stream, known_logs] : stranded_) {
       if (known_logs != roster_.logs.size())
         return fmt::format("a host that is being added may still have {}", stream);
@@ -141,6 +148,14 @@ class Losses {
                          silent_.empty() ? *hiding.begin() : silent_.front(), loss.stream);
     }
     return {};
+  }
+
+  /// Has the log's recoveries stop waiting for log nodes that no host knows. Returns whether any
+  /// did, since only then can the harm to runs be told.
+  bool give_up_unknown_members() {
+    if (!stuck_.any()) return false;
+    stuck_.give_up();
+    return true;
   }
 
   /// Has the archivers stop waiting for log nodes that no host knows. Returns whether any did,
@@ -454,6 +469,7 @@ class Losses {
   const Instrument& instrument_;
   log::Roster roster_;
   shell::RealEnv env_;
+  StuckRecoveries stuck_;
   std::vector<Address> silent_;
   std::map<std::string, Copies> streams_;
   /// With `Holding::known_logs`.
@@ -492,6 +508,7 @@ int write_off_losses(const cluster::Cluster& cluster, const RunChoice& choice, b
   }
   std::fflush(stdout);
   if (!yes) confirm("Go on without them? What is not counted yet never will be.", "written off");
+  if (losses.give_up_unknown_members()) return write_off_losses(cluster, choice, yes);
   if (losses.give_up_unknown_keepers()) return write_off_losses(cluster, choice, true);
   losses.note_in_runs(choice);
   losses.write_off();

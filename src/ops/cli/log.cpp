@@ -4,30 +4,12 @@
 #include "base/error.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
+#include "ops/cli/recoveries.hpp"
 #include "ops/cli/user_name.hpp"
 #include "platform/real_env.hpp"
-#include "storage/log/chain_editor.hpp"
-#include "storage/log/recovery_orders.hpp"
 
 namespace halvard::cli {
 namespace {
-
-constexpr Duration kEtcdLimit = 10s;
-
-std::vector<log::Chain> read_chains(shell::RealEnv& env) {
-  std::optional<std::vector<MetaValue>> values;
-  const Pending call = env.meta().list(std::string(log::kChainPrefix),
-                                       [&](auto found) { values = std::move(found); });
-  env.run_until([&] { return !call.waiting(); }, kEtcdLimit);
-  if (!values) throw Error("etcd does not answer");
-  std::vector<log::Chain> chains;
-  for (const MetaValue& value : *values) {
-    const std::optional<log::View> view = log::load_view(value.value);
-    if (!view) throw Error("{} in etcd is damaged, or comes from a newer version", value.key);
-    chains.push_back(view->chain);
-  }
-  return chains;
-}
 
 void print(const log::Chain& chain) {
   fmt::print("{}: {}, writer {}, archived before entry {}\n", chain.stream,
@@ -44,20 +26,9 @@ void print(const log::Chain& chain) {
 
 void give_up(shell::RealEnv& env, const log::RecoveryOrder& order, const std::string& only_stream) {
   size_t recorded = 0;
-  for (log::Chain chain : read_chains(env)) {
+  for (const log::Chain& chain : read_chains(env)) {
     if (!only_stream.empty() && chain.stream != only_stream) continue;
-    if (!log::give_up_node(chain, order)) continue;
-    log::ChainEditor editor(env, chain.stream);
-    bool changed = false;
-    editor.edit(
-        [&](log::Chain& now) {
-          return now.open_epoch() == chain.open_epoch() && log::give_up_node(now, order);
-        },
-        [&](bool made) { changed = made; });
-    if (!env.run_until([&] { return !editor.busy(); }, kEtcdLimit)) {
-      throw Error("the order for {} may not be recorded: {}", chain.stream, editor.trouble());
-    }
-    if (!changed) continue;
+    if (!record_order(env, chain, order)) continue;
     fmt::print("{} is recovered without {}\n", chain.stream, order.node);
     ++recorded;
   }
