@@ -33,6 +33,8 @@ Naming the commit point instead loses an entry (`BUG_SUCCESSION_FROM_COMMIT_POIN
 A first such run had passed on an object file from before the edit, which only the scripted test gave away.
 
 **What stays** If the writer dies before it has reached the new boot, nobody knows what the earlier one was sent. With a second node away, the stream must wait for that node.
+No rule of recovery can end that wait: the two nodes that answer look just as they would had the other two saved an entry, and the restarted one then been given an old disk.
+The new boot would need proof that its disk has all that the earlier one acknowledged, such as a count of its syncs in memory that outlives the process. That was not built, and would not help after a power cut.
 
 **Tests** In `RestartTest`: `ANodeHasNotRejoinedWhileItsEarlierBootIsListedToo`, `AStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot` and `ANewBootDoesNotAnswerForWhatItsEarlierBootWasSent`.
 `OpenBugAStreamOpensThoughItsWriterNeverReachedANewBoot` holds what stays.
