@@ -216,7 +216,9 @@ bool Peers::port_is_full() {
   bool any = false;
   for (const Peer& peer : peers_) {
     if (!peer.connected_ || peer.archiver() || is_near(peer)) continue;
-    if (std::max(peer.round_trip_, now - peer.timed_at_.value_or(now)) < kLeastWait) return false;
+    // TCP keeps a full port's own queue short. The rest waits in the senders' sockets.
+    if (std::max(peer.round_trip_, now - peer.timed_at_.value_or(now)) < 2 * port::kShortQueue)
+      return false;
     any = true;
   }
   return any;
