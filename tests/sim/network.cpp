@@ -20,6 +20,12 @@ constexpr Duration kHandshake = 8ms;
 constexpr Duration kWithinHost = 50us;
 /// Up to so many bytes, a real peer may put its acknowledgement off.
 constexpr size_t kSegmentBytes = 1448;
+/// TCP keeps a full port's queue about this short, and the rest waits in each link's own socket.
+/// Behind a longer one every link has the least window, so links share the port evenly.
+constexpr Duration kCommonQueue = 10ms;
+constexpr uint64_t kLeastWindowBytes = 4 * kSegmentBytes;
+/// TCP makes a packet no larger than what passes in this time.
+constexpr Duration kPacketTime = 1ms;
 
 /// What a sender's kernel knows of one direction of a link.
 class Acknowledgements {
@@ -203,16 +209,30 @@ class Connection : public std::enable_shared_from_this<Connection> {
     pump_at(end.inbound.emplace_back(std::move(item)).due, side);
   }
 
+  uint64_t bytes_in(Duration time) const {
+    const double rate = std::min(host_at(0).bytes_per_second, host_at(1).bytes_per_second);
+    return std::max<uint64_t>(static_cast<uint64_t>(rate * to_seconds(time)), kSegmentBytes);
+  }
+
+  uint64_t packet_bytes() const { return std::min(bytes_in(kPacketTime), kPacketBytes); }
+
+  uint64_t window_bytes() const {
+    const bool full = std::max(host_at(0).free_at, host_at(1).free_at) > world_.now + kCommonQueue;
+    return std::clamp(full ? packet_bytes() : bytes_in(kCommonQueue), kLeastWindowBytes,
+                      kWindowBytes);
+  }
+
   /// Sends packets through both hosts' queues, as far as the link's window allows.
   void launch(size_t side) {
     End& end = ends.at(side);
-    while (end.launched < end.pushed && end.launched - end.arrived < kWindowBytes &&
+    while (end.launched < end.pushed && end.launched - end.arrived < window_bytes() &&
            !hosts_are_parted()) {
-      const uint64_t bytes = std::min(end.pushed - end.launched, kPacketBytes);
+      const uint64_t bytes = std::min(end.pushed - end.launched, packet_bytes());
       end.launched += bytes;
       const auto arrive = [self = shared_from_this(), side, bytes, since = world_.now] {
         const Instant now = self->world_.now;
         self->ends.at(side).arrived += bytes;
+        self->ends.at(side).received_bytes += bytes;
         self->ends.at(side).acknowledgements.note_acknowledged(bytes, now - since, now);
         self->pump(side);
       };
@@ -267,7 +287,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       end.inbound.pop_front();
       const bool backlogged = backlog_from(1 - side) > 0;
       end.inbound_bytes -= item.message.body.size();
-      if (!limited(side)) end.received_bytes += item.message.body.size();
+      if (!limited(side) && item.ends_at == 0) end.received_bytes += item.message.body.size();
       if (backlogged && backlog_from(1 - side) == 0) tell_drained(1 - side);
       world_.guarded(end.process, [&] { deliver(side, item); });
     }
