@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "runtime/port.hpp"
+
 namespace halvard::log {
 namespace {
 
 /// A move sends all that is uncommitted again. With more, it waits until nodes count as away.
 constexpr size_t kMaxMovedBytes = size_t{4} << 20;
+/// With less, it needs no room in the ports.
+constexpr size_t kCheapMoveBytes = size_t{64} << 10;
 /// Two spares replace two members, and the third is for one that is itself slow.
 constexpr size_t kSparesAsked = 3;
 
@@ -27,6 +31,22 @@ void CommitHedge::on_tick() {
   for (const Address& member : replicator_.silent_for(kLazyHold + patience_.value())) {
     delays_.failed(member);
   }
+}
+
+// Behind a queue that the members share, a new one would only be the next to be late.
+bool CommitHedge::has_room_to_move() const {
+  const auto is_crowded = [this](const Member& member) {
+    return !peers_.env().port().has_room(member.address);
+  };
+  return replicator_.uncommitted_bytes() <= kCheapMoveBytes ||
+         std::cmp_less(std::ranges::count_if(replicator_.quorum(), is_crowded), kSyncsToCommit);
+}
+
+std::set<Address> CommitHedge::late(std::span<const Address> nodes) const {
+  if (has_room_to_move()) return delays_.slow(nodes);
+  std::set<Address> others(nodes.begin(), nodes.end());
+  for (const Member& member : replicator_.quorum()) others.erase(member.address);
+  return others;
 }
 
 void CommitHedge::ask_spares() {

@@ -28,9 +28,11 @@ class CommitHedge {
   /// Its members are not to blame for the wait so far.
   void on_new_quorum();
   void on_link_change(const Peer& peer) { asked_.erase(&peer); }
-  std::set<Address> late(std::span<const Address> nodes) const { return delays_.slow(nodes); }
+  /// While there is no room for a move, these are all but the members.
+  std::set<Address> late(std::span<const Address> nodes) const;
 
  private:
+  bool has_room_to_move() const;
   void ask_spares();
 
   Peers& peers_;
