@@ -123,6 +123,7 @@ Each file here records one design decision: the problem, the options with their 
 
 - [One budget for each port](one-budget-for-each-port.md)
 - [Turns and an allowance for each port](port-turns-and-allowance.md)
+- [A backlog keeps to its keepers](keeping-to-the-keepers.md)
 - [Priorities with credit](priorities.md)
 - [Recovery and overload](recovery-and-overload.md)
 - [Working off a backlog](rush.md)

@@ -67,7 +67,7 @@ dearer than it is.
 At 22bcb47 seed 11 was not live either.
 
 With two copies of a piece and [three uses of the port's queue](../one-budget-for-each-port.md#what-was-kept), seeds 0 and 2 are live after 11.4 and 7.7 s. Seeds 1 and 11 are still over a second behind after 25 s.
-`tests/system/test_backlog.py` has seed 0, which passes, and seed 11, which is expected to fail.
+Since [a backlog keeps to its keepers](../keeping-to-the-keepers.md), and the simulator's links share a port evenly, most seeds are live. `tests/system/test_backlog.py` has seeds 0 and 11, which pass, and seed 2, which is expected to fail.
 
 ## On five hosts, the archive's catching up sustains itself
 
@@ -80,4 +80,6 @@ It then narrowed the ports to 37 Mbit/s for 9 s, and widened them to 112 again. 
 | 2 | The sources caught up in 9 to 12 s. But 100 s later the ports were still full, at 280 Mbit/s in all against 143. One archiver ran at half its rate, and frames were 0.1 to 1.5 s late. |
 
 So it needs no large cluster. We guess that an archiver which is behind fetches across the network what it would have found beside it, and that a full log sends pieces to hosts that are not their keepers. Neither was traced.
-[The newer patch](../port-turns-and-allowance.md) did not mend the first row. No fix was tried, and no test pins it.
+[The newer patch](../port-turns-and-allowance.md) did not mend the first row.
+
+The first guess was right, but it was the second step of the loop. [The trace and the fix](../keeping-to-the-keepers.md) have a file of their own, and the tests are `FiveHosts` in `system_tests`.

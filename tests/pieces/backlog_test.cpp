@@ -124,6 +124,25 @@ TEST(ABacklog, LastsWhileItShrinksAndEndsOnceItStandsStill) {
   EXPECT_FALSE(watch.has_backlog(9, kBeginsAbove, now += 1s));
 }
 
+TEST(ABacklog, LacksBandwidthUnlessItStandsStillWhileThePortsMostlyHaveRoom) {
+  BacklogWatch watch;
+  Instant now{1s};
+  size_t waiting = 1000;
+  const auto after_three_seconds = [&](int change, int full_of_ten) {
+    for (int batch = 0; batch < 300; ++batch) {
+      watch.has_backlog(waiting += change, 64, now += 10ms);
+      watch.note_ports(batch % 10 < full_of_ten, waiting, now);
+    }
+    return watch.lacks_bandwidth(now);
+  };
+  EXPECT_TRUE(after_three_seconds(1, 9));
+  EXPECT_TRUE(after_three_seconds(-1, 1));
+  EXPECT_FALSE(after_three_seconds(-1, 0));
+  EXPECT_FALSE(after_three_seconds(1, 1));
+  EXPECT_FALSE(after_three_seconds(-2, 10));
+  EXPECT_TRUE(after_three_seconds(2, 10));
+}
+
 TEST(AFlightWindow, StaysSmallWhereMoreOnlyQueue) {
   FlightWindow window;
   Instant now;

@@ -57,6 +57,8 @@ class SimulatedFacility {
   const cluster::Facility& plan() const { return plan_; }
   const Instrument& instrument() const { return instrument_; }
   std::map<std::string, sim::Host>& hosts() { return hosts_; }
+  /// The one of all the sources.
+  sim::Host& client() { return client_; }
   sim::LogNodes& logs() { return *logs_; }
   sim::World& world() { return world_; }
 

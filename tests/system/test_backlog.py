@@ -17,6 +17,10 @@ def test_a_large_cluster_catches_up_after_a_narrow_network():
     expect_to_catch_up("0")
 
 
-@open_bug("overload-feeds-itself")
 def test_an_instrument_with_one_source_catches_up_after_a_narrow_network():
     expect_to_catch_up("11")
+
+
+@open_bug("overload-feeds-itself")
+def test_a_third_instrument_catches_up_after_a_narrow_network():
+    expect_to_catch_up("2")

@@ -91,7 +91,7 @@ void Server::get(Caller& caller, const Get& request) {
         if (const std::optional<Blob> blob = request.bare
                                                  ? blobs.newest(request.name)
                                                  : blobs.get(request.name, request.at_most)) {
-          *reply = {true, blob->version, blob->data};
+          *reply = {true, blob->version, request.bare ? Bytes() : blob->data};
         }
       },
       [&caller, reply] { caller.link->send(*reply); });

@@ -60,7 +60,7 @@ struct Put {
   /// The hosts to pass it on to.
   std::vector<std::string> others;
   Bytes blocks;
-  /// Its source is working off a backlog, so background work should give way.
+  /// Its source is working off a backlog that needs the disks, so background work should give way.
   bool backlog = false;
   /// Further hosts to pass it on to, whose nodes would otherwise fetch it.
   std::vector<std::string> readers;

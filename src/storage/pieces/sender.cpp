@@ -111,6 +111,7 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
   unstored_pieces_ += width_;
 
   const bool backlog = backlog_.has_backlog(waiting, layout_.backlog_batches, env_.now());
+  backlog_.note_ports(backlog && !env_.port().has_room(Urgency::kRest), waiting, env_.now());
   for (uint32_t stripe = 0; stripe < width_; ++stripe) {
     const auto& [begin, end, folding_host] = planned[stripe];
     Piece& piece = cut.pieces.emplace_back();
@@ -179,19 +180,29 @@ std::vector<Address> Sender::best_route(const Piece& piece) {
                         [this](const Address& host) { return is_reachable(host); });
 }
 
+// The node and the archiver beside a keeper that is passed over each fetch the piece. So its port
+// gets the bytes twice, and if that port made it slow, it would stay slow for good.
+bool Sender::must_stay_with(const Address& keeper) const {
+  if (!is_reachable(keeper) || refusing_.contains(keeper)) return false;
+  const Duration silence = delays_.silence(keeper);
+  return !env_.port().allows_remedy(silence) ||
+         (backlog_.lacks_bandwidth(env_.now()) && silence < usual_.value());
+}
+
 // A keeper that is passed over still needs the piece, and its receipts show when it is quick again.
-// So to pass it over costs a copy, which a full network cannot spare.
 std::vector<Address> Sender::first_route(const Piece& piece) {
   std::vector<Address> route = best_route(piece);
   if (piece.backlog && route.size() > kQuorum) route.resize(kQuorum);
-  if (piece.backlog || !has_two_copies()) return route;
+  if (!has_two_copies()) return route;
   std::vector<Address> keepers = keepers_of(piece);
-  const bool are_both_there =
-      std::ranges::all_of(keepers, std::bind_front(&Sender::takes_copies, this));
+  if (std::ranges::is_permutation(route, keepers)) return route;
+  if (keepers.size() == kQuorum &&
+      std::ranges::all_of(keepers, std::bind_front(&Sender::must_stay_with, this)))
+    return keepers;
   for (const Address& keeper : keepers) {
-    if (std::ranges::count(route, keeper) != 0 || !takes_copies(keeper)) continue;
-    if (are_both_there && !env_.port().allows_remedy(delays_.silence(keeper))) return keepers;
-    if (route.size() < kCopies) route.push_back(keeper);
+    if (!piece.backlog && route.size() < kCopies && std::ranges::count(route, keeper) == 0 &&
+        takes_copies(keeper))
+      route.push_back(keeper);
   }
   return route;
 }
@@ -225,10 +236,12 @@ void Sender::send(Piece& piece) {
   for (const Address& host : route) piece.attempts.try_emplace(host);
   ++piece.attempts[route.front()].relayed;
   delays_.asked(route.front(), piece.sequence());
+  // Archivers take over what lies beside them, which frees the logs and passes no port.
+  const bool needs_disks = piece.backlog && !backlog_.lacks_bandwidth(env_.now());
   links_.send(route.front(), Packet::of(Put{piece.label,
                                             {route.begin() + 1, route.end()},
                                             piece.blocks,
-                                            piece.backlog,
+                                            needs_disks,
                                             piece.readers}));
   if (piece.first_route.empty()) piece.first_route = route;
   piece.route = std::move(route);
@@ -318,6 +331,11 @@ Sender::Piece* Sender::find(uint64_t sequence, uint32_t stripe) {
 void Sender::take(const Address& host, const Receipt& receipt) {
   const bool refused = receipt.signature == 0;
   refused ? delays_.failed(host) : delays_.answered(host, receipt.sequence);
+  if (refused) {
+    refusing_.insert(host);
+  } else {
+    refusing_.erase(host);
+  }
   Piece* const piece = find(receipt.sequence, receipt.stripe);
   if (piece == nullptr || piece->attempts[host].signature != 0) return;
   // The others are not to blame for the time that the relay took.

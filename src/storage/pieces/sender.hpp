@@ -100,6 +100,8 @@ class Sender {
   bool is_reachable(const Address& host) const;
   /// Whether it is sent copies that nobody waits for.
   bool takes_copies(const Address& host) const;
+  /// Whether the network has no room to pass it over, however slow it is.
+  bool must_stay_with(const Address& keeper) const;
   const Stripe& stripe_of(const Piece& piece) const;
   std::vector<Address> keepers_of(const Piece& piece) const;
   std::vector<Address> readers_beyond(const std::vector<Address>& route, const Piece& piece) const;
@@ -142,6 +144,8 @@ class Sender {
   /// Each has relayed a piece that was late. It or the next host may be at fault, so the two change
   /// places, which costs nothing.
   std::map<Address, Instant> suspected_relays_;
+  /// The hosts whose last answer was a refusal.
+  std::set<Address> refusing_;
   Ranking ranking_{delays_, usual_};
   Links links_;
 };
