@@ -59,7 +59,7 @@ export function StartDialog({ session, queue, onClose }: StartProps) {
   const [regions] = useState(
     session.state.value?.histograms.filter((one) => one.region_pixels > 0) ?? [],
   );
-  const goals: Option<{ goal?: Goal; monitor?: string; histogram?: string }>[] = [
+  const goals: Option<{ goal?: Goal; monitor?: string; histogram?: string; result?: string }>[] = [
     [{}, "I stop it"],
     [{ goal: "seconds" }, "a time"],
     [{ goal: "charge_uah" }, "a proton charge"],
@@ -73,12 +73,15 @@ export function StartDialog({ session, queue, onClose }: StartProps) {
       [{ goal: "counts", histogram: name }, `a number of counts in ${name}`],
       [{ goal: "relative_error", histogram: name }, `a relative error in ${name}`],
     ]),
+    [{ goal: "relative_error", result: "" }, "a published result is precise enough"],
   ];
   const [gate, setGate] = useState("");
   const [chosen, setChosen] = useState(0);
   const { goal, ...counted } = goals[chosen]?.[0] ?? {};
   const start = (answers: Answers) => {
     const preset: Preset = goal ? { [goal]: Number(answers("amount")), ...counted } : {};
+    if (counted.result !== undefined)
+      Object.assign(preset, { result: answers("result"), seconds: Number(answers("longest")) });
     const bound = (name: string) => (answers(name) ? Number(answers(name)) : null);
     const order: RunOrder = { fields: fieldsIn(answers), queue };
     if (gate) order.gates = { [gate]: [bound("low"), bound("high")] };
@@ -115,6 +118,16 @@ export function StartDialog({ session, queue, onClose }: StartProps) {
             step={whole ? 1 : "any"}
           />
         </Field>
+      )}
+      {counted.result !== undefined && (
+        <div class="row">
+          <Field label="Result's name">
+            <input name="result" required />
+          </Field>
+          <Field label="Seconds at most">
+            <input name="longest" type="number" required min={1e-9} step="any" />
+          </Field>
+        </div>
       )}
       <GateFields sensors={session.description.sensors} gate={gate} setGate={setGate} />
     </Dialog>

@@ -54,7 +54,7 @@ export function titleOf(axis: Axis): string {
 }
 
 /** Each bin of such an axis has its own exposure, so a cell that joins some is their mean rate. */
-export function isOfPulse({ quantity }: Axis): boolean {
+export function isOfPulse({ quantity }: Pick<Axis, "quantity">): boolean {
   return ["period", "run_time", "sensor"].includes(quantity);
 }
 

@@ -2,9 +2,10 @@ import { useMemo, useState } from "preact/hooks";
 import type { Axis, Histogram, Quantity, Shape } from "../api/types";
 import { withUnit } from "../model/format";
 import { notify } from "../model/notices";
-import { axesOf, describeCuts, QUANTITIES } from "../model/physics";
+import { axesOf, QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, type Answers } from "../parts/controls";
+import { takesVector, useCuts, VectorField, vectorFrom } from "./cut-fields";
 
 interface Props {
   session: Session;
@@ -55,6 +56,7 @@ function AxisFields({
     if (value === "period") input("bins").value = String(usual?.bins);
     input("gravity").checked = usual?.gravity ?? gravity ?? false;
     input("gravity").disabled = gravity === undefined;
+    input("vector").disabled = !takesVector(value);
   };
   return (
     <>
@@ -92,6 +94,7 @@ function AxisFields({
           />{" "}
           Gravity
         </label>
+        <VectorField name={name("vector")} quantity={axis.quantity} vector={axis.vector} />
       </div>
     </>
   );
@@ -120,8 +123,7 @@ function SourceFields({ session, start }: Pick<Props, "session" | "start">) {
   );
 }
 
-/** The form has no field for a vector, so an axis keeps that of the `old` one of its quantity. */
-function axisFrom(answers: Answers, index: number, old: Axis[]): Axis {
+function axisFrom(answers: Answers, index: number): Axis {
   const answer = (key: keyof Axis) => answers(fieldOf(key, index));
   const [quantity, sensor] = answer("quantity").split(":");
   return {
@@ -132,7 +134,7 @@ function axisFrom(answers: Answers, index: number, old: Axis[]): Axis {
     bins: Number(answer("bins")),
     logarithmic: answer("logarithmic") !== "",
     gravity: answer("gravity") !== "",
-    vector: old.find((axis) => axis.quantity === quantity)?.vector,
+    vector: vectorFrom(answer("vector")),
   };
 }
 
@@ -167,16 +169,13 @@ export function useBinning({
 }: Pick<Props, "session" | "start" | "region">) {
   const [count, setCount] = useState(Math.max(axesOf(start).length, 1));
   const fields = useFields({ session, start, region });
-  const vectors = axesOf(start).flatMap(({ quantity, vector }) =>
-    vector ? `${quantity} along [${vector.join(" ")}]` : [],
-  );
-  const kept = [...vectors, ...describeCuts(start)];
+  const cuts = useCuts(start.where);
   const binningFrom = (answers: Answers) => {
+    const where = cuts.whereFrom(answers);
+    if (where === null) return null;
     const monitor = answers("monitor") || undefined;
     const groups_per_bank = monitor ? 0 : Number(answers("groups"));
-    const axes = Array.from({ length: count }, (_, index) =>
-      axisFrom(answers, index, axesOf(start)),
-    );
+    const axes = Array.from({ length: count }, (_, index) => axisFrom(answers, index));
     const binning = count > 1 || start.axes ? { axes } : { axis: axes[0] };
     const banks = monitor
       ? []
@@ -190,7 +189,7 @@ export function useBinning({
       groups_per_bank,
       monitor,
       region,
-      where: start.where,
+      where,
     };
   };
   return {
@@ -207,8 +206,8 @@ export function useBinning({
             One axis fewer
           </button>
         </div>
+        {cuts.fields}
         {fields.source}
-        {kept.length > 0 && <p class="muted">It keeps {kept.join(", ")}.</p>}
       </>
     ),
   };
@@ -233,7 +232,9 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
       notify("bad", `Run ${filling} has ended, so it cannot be filled. Untick that to go on.`);
       return false;
     }
-    const spec = { ...binningFrom(answers), backfill };
+    const binning = binningFrom(answers);
+    if (!binning) return false;
+    const spec = { ...binning, backfill };
     const effect = `The histogram ${name} ${rebinning ? "is rebinned" : "starts"}`;
     const saved = await session.command(
       { command: "set_histogram", ...spec, if_version: start.id ?? 0 },

@@ -95,7 +95,8 @@ function ReduceDialog({ onClose, ...props }: Props & { onClose: () => void }) {
   const filter = useMemo(() => filterFields(props.session), []);
   const save = (answers: Answers) => {
     const [binning, more] = [binningFrom(answers), filterFrom(answers)];
-    return more !== null && order(props, { ...binning, ...more }, `${binning.name} is ordered.`);
+    if (binning === null || more === null) return false;
+    return order(props, { ...binning, ...more }, `${binning.name} is ordered.`);
   };
   return (
     <Dialog title={`Reduce run ${props.run.id}`} action="Reduce" onSubmit={save} onClose={onClose}>
