@@ -1,5 +1,6 @@
 """Live frames, run control and event sources for a Halvard cluster."""
 
+from ._bluesky import BlueskyDetector
 from ._curve import Curve
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram, Slices
@@ -12,6 +13,7 @@ from .source import Source, SourceError
 
 __all__ = [
     "Axis",
+    "BlueskyDetector",
     "Curve",
     "Exposure",
     "Frame",
