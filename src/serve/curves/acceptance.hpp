@@ -2,6 +2,8 @@
 
 // How much solid angle sends a neutron of each wavelength into each cell of a curve.
 
+#include <functional>
+
 #include "compute/fold/axis_kernel.hpp"
 #include "model/instrument/geometry.hpp"
 #include "serve/pictures/picture.hpp"
@@ -41,6 +43,8 @@ class Acceptance {
     /// Where the tile's rows are groups of pixels, its own.
     uint32_t row = 0;
     PixelGrid::Cell in_bank;
+    /// In its bank's list of ids.
+    uint32_t position = 0;
   };
 
   /// `tile` is a map, or of a histogram with one axis. `described` outlives the calls of `add`.
@@ -48,7 +52,6 @@ class Acceptance {
   Acceptance(const Instrument& described, const HistogramSpec& spec, const Tile& tile,
              const Axis& wavelengths, std::optional<double> monitor_path_m = {});
 
-  /// At most a block of them.
   void add(std::span<const Pixel> pixels);
   /// Adds all that the tile counts, but for the masked. Throws `Error`.
   void add_pixels(const HistogramSpec& spec, const Tile& tile, const std::vector<PixelRange>& mask);
@@ -79,16 +82,14 @@ class Acceptance {
     double bins_in_cell = 1;
     double end = 0;
     size_t stride = 0;
-    std::vector<double> from;
-    std::vector<double> to;
   };
-
-  /// Its places are its own values, since its range may have no end.
-  struct Cut {
-    AxisKernel kernel;
-    std::vector<double> from;
-    std::vector<double> to;
+  /// Of some counted pixels, those that may reach a cell.
+  struct Found {
+    std::vector<Pixel> pixels;
+    /// Of them all.
+    double shortest_path_m = HUGE_VAL;
   };
+  class Tracer;
 
   /// The wavelengths that the band can tell after that path.
   std::ranges::minmax_result<double> told_after(double path_m) const;
@@ -103,11 +104,8 @@ class Acceptance {
   std::vector<Bend> bends_of(std::span<const uint64_t> counts) const;
   double roughness_at(size_t bin, std::span<const Bend> bends, double counts) const;
   double hidden_at(size_t bin, std::span<const Bend> bends, double counts) const;
-  /// Puts them in the columns' `values`.
-  void find_values(const AxisKernel& kernel, std::span<const Pixel> pixels);
-  void move_to(double wavelength, std::span<const Pixel> pixels);
-  /// Shares the pixel's last step, which is in that bin, among the cells.
-  void spread(const Pixel& pixel, size_t at, size_t bin);
+  /// Does each job once, and a large lot of them on several threads.
+  void share_out(size_t jobs, bool is_large, const std::function<void(Tracer&, size_t)>& work);
 
   const Instrument* described_;
   std::optional<Band> band_;
@@ -120,16 +118,12 @@ class Acceptance {
   /// The middles of those parts, or NaN where it counts none.
   std::vector<double> middles_;
   std::vector<Side> sides_;
-  std::vector<Cut> cuts_;
+  std::vector<AxisKernel> cuts_;
   /// They are 0 for an axis of the pulse.
   size_t row_stride_ = 0;
   size_t column_stride_ = 0;
   std::vector<double> weights_;
   std::vector<float> leanings_;
-  std::unique_ptr<EventColumns> columns_ = std::make_unique<EventColumns>();
-  /// By pixel, the wavelength that it has come to within its band, and the last step.
-  std::vector<double> reached_;
-  std::vector<double> steps_;
 };
 
 }  // namespace halvard::gateway
