@@ -170,6 +170,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The emission delay](emission-delay.md)
 - [Cuts, vectors and images](cuts-and-images.md)
 - [Published results](published-results.md)
+- [A scan as one data set](scan-sums.md)
 - [Tokens that are limited to proposals](proposals.md)
 - [Signing on through the facility's provider](sign-on.md)
 - [The sizes of pixels](sizes-of-pixels.md)

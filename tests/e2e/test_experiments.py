@@ -32,6 +32,39 @@ FINDINGS = {
 }
 
 
+# By script, its instrument and the same.
+BESIDE_NUMPY = {
+    "rotation_scan": (
+        "crystal",
+        {
+            "angles": (18, 0),
+            "bins unlike numpy's": (0, 0),
+            "counts where it is well covered, over the rest": (6.5, 1),
+            "intensity where it is well covered, over the rest": (1, 0.03),
+            "h of the peak 200": (2, 0.01),
+        },
+    ),
+    "bragg_edge": (
+        "imaging",
+        {
+            "pixels unlike numpy's": (0, 0),
+            "iron": (0.8, 0.03),
+            "copper": (0.3, 0.02),
+            "iron's edge": (4.05, 0.001),
+        },
+    ),
+    "strain_map": (
+        "engineering",
+        {
+            "points unlike numpy's": (0, 0),
+            "most strain": (1000, 50),
+            "at x": (0, 0),
+            "at y": (2, 0),
+        },
+    ),
+}
+
+
 def findings_of(cluster, script, *words):
     printed = subprocess.check_output(
         [sys.executable, ROOT / f"examples/experiments/{script}.py", *map(str, words)],
@@ -55,6 +88,14 @@ def test_the_experiment_finds_the_samples_numbers(start_cluster, name):
     assert (record["audit"], record["exposure"]["undeclared"]) == ("equal", 0)
     assert record["exposure"]["events"] == pytest.approx(2e6, rel=0.07)
     cluster.run("recount", name, "--run", 1)
+
+
+@pytest.mark.needs(cores=2)
+@pytest.mark.parametrize("script", BESIDE_NUMPY)
+def test_the_experiment_equals_numpy_on_the_same_events(start_cluster, script):
+    name, expected = BESIDE_NUMPY[script]
+    cluster = start_cluster(text=(ROOT / f"examples/{name}.toml").read_text())
+    assert findings_of(cluster, script) == approximately(expected)
 
 
 def test_a_live_fit_stops_its_own_run(start_cluster):

@@ -374,6 +374,38 @@ def test_staff_open_a_run_to_be_seen_but_not_changed(floor):
     wait_for(lambda: not is_in_frames(), "its frames to be withheld")
 
 
+def test_a_scan_has_only_the_runs_that_a_token_sees(floor):
+    def count(who, scan):
+        secret = who is not floor.ann
+        fields = {"scan": scan, "proposal": 99 if secret else 1234}
+        floor.play()
+        run = who.start_run(at=floor.pulse, fields=fields)
+        floor.play(secret)
+        return floor.stop(run, secret).id
+
+    def check(who, runs):
+        counts = sum(floor.staff.histogram("tof", run=run).counts for run in runs)
+        whole = who.histogram("tof", scan="shared")
+        assert (whole.runs, whole.counts.tolist()) == (runs, counts.tolist())
+        assert who.curve("tof", scan="shared").runs == runs
+
+    ann, bob = floor.ann, floor.bob
+    runs = [count(who, "shared") for who in (ann, bob, ann)]
+    count(bob, "theirs")
+    for who, its in (floor.staff, runs), (bob, runs[1:2]), (ann, runs[::2]):
+        check(who, its)
+    floor.staff.curve("tof", scan="theirs")
+    floor.staff.histogram("tof", scan="theirs")
+    for route in "histograms", "curves":
+        answers = [floor.ask(ann, f"{route}/tof?sum=scan:{name}") for name in ("theirs", "nobody")]
+        assert answers[0] == (404, answers[1][1].replace(b"nobody", b"theirs"))
+    assert floor.ask(ann, f"curves/tof?sum=scan:shared&reference={runs[1]}")[0] == 403
+    floor.staff.open_run(runs[1])
+    check(ann, runs)
+    floor.staff.close_run(runs[1])
+    check(ann, runs[::2])
+
+
 def test_a_websocket_follows_whose_run_it_is(floor):
     views = [{"histogram": "tof", "sum": one} for one in ("window", "run")]
     views += [{"histogram": "tof", "sum": "run", "curve": {}}]

@@ -167,9 +167,18 @@ export class Cluster {
 
   /** Starts a command that is told to stop if the test runner dies. */
   spawn(...words: string[]): Child {
-    const child = new Child(
-      spawn("setpriv", ["--pdeathsig", "TERM", PROGRAM, ...words], this.options),
-    );
+    return this.startChild([PROGRAM, ...words]);
+  }
+
+  /** The same for a script in `examples/experiments`. */
+  experiment(name: string): Child {
+    const script = join(ROOT, "examples/experiments", `${name}.py`);
+    const settings = [`HALVARD=${PROGRAM}`, `PYTHONPATH=${join(ROOT, "python/src")}`];
+    return this.startChild(["env", ...settings, "/usr/bin/python3", "-B", script]);
+  }
+
+  private startChild(command: string[]): Child {
+    const child = new Child(spawn("setpriv", ["--pdeathsig", "TERM", ...command], this.options));
     this.children.push(child);
     return child;
   }

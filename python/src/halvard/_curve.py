@@ -30,6 +30,7 @@ class CurveOptions(TypedDict, total=False):
     """docs/reference/curves.md gives their meanings."""
 
     run: int
+    scan: str | float
     last: int
     since: int
     pulses: tuple[int, int]
@@ -55,6 +56,7 @@ class CurveOptions(TypedDict, total=False):
     angle: float
     density: bool
     ki_over_kf: bool
+    coverage: bool
     asymmetry: tuple[int, int]
     factor: str
     factor_run: int
@@ -113,6 +115,8 @@ class Curve:
     """As a histogram's, for the sample's own run."""
     used: Sequence[Json] = field(default=(), repr=False)
     """The other runs and the published arrays that it was made from, as they then stood."""
+    runs: Sequence[int] = field(default=(), repr=False)
+    """Those of its scan, if it is of one."""
 
     @classmethod
     def from_picture(cls, picture: bytes) -> Curve:

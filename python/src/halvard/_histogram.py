@@ -184,6 +184,8 @@ class Histogram:
     """Sentences on what its axes ignore, such as a calibration's TZERO. None if not known."""
     where: Mapping[str, Json] = field(default_factory=dict)
     """By quantity, the `range` that its events are in, with any `vector`."""
+    runs: Sequence[int] = field(default=(), repr=False)
+    """Those of its scan, if it is of one."""
     _slice_pulses: Sequence[int] = field(default=(), repr=False)
     _context: Context | None = field(default=None, repr=False)
 
@@ -344,7 +346,7 @@ class Histogram:
         sensor's log is a scalar coordinate of its name, whose value is an array by `time`.
         """
         array, exposure = self._scipp_parts(bank, context)
-        if context and self._context:
+        if context and self._context and not self.runs:
             logs = self._context.logs(self)
             exposure |= {
                 name: one for name, one in logs.items() if name not in (*array.coords, *exposure)
@@ -417,7 +419,7 @@ class Histogram:
         flags = self.partly_masked if bank is None else self._bank_of(self.partly_masked, bank)
         masks = {"partly_masked": sc.array(dims=dims, values=flags)} if flags.any() else {}
         array = sc.DataArray(data, coords=coords, masks=masks, name=self.name)
-        if context and self._context and self.axis is None:
+        if context and self._context and self.axis is None and not self.runs:
             placed = np.concatenate([ids_by_position(one) for one in self._banks.values()])
             self._context.describe_pixels(self, placed, array)
         return array, variables

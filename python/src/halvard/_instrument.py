@@ -8,7 +8,7 @@ import math
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict
 from types import EllipsisType
 from typing import Any, get_args
@@ -332,7 +332,8 @@ class Instrument(Viewer):
         name: str,
         axis: Axis | None = None,
         *,
-        run: int,
+        run: int | None = None,
+        scan: str | float | None = None,
         axes: Sequence[Axis] | None = None,
         banks: Sequence[str] | None = None,
         groups_per_bank: int = 0,
@@ -353,51 +354,93 @@ class Instrument(Viewer):
         and do not change the instrument. Only the pulses count that lie within `seconds` of the
         run, and at which each sensor of `where` was in its range. Its other names are as for
         `set_histogram`. `progress` is told how much is done, from 0 to 1. The cluster carries on
-        after a `TimeoutError`.
+        after a `TimeoutError`. With `scan`, it reduces each finished run, and gives the sum.
         """
         deadline = Deadline(timeout)
+        body = {
+            "name": name,
+            **_binning(axis, axes, banks, groups_per_bank, monitor, region),
+            **({} if mask is None else _mask(mask)),
+            "veto_mask": veto_mask,
+            "parts": parts or None,
+            "seconds": seconds,
+        }
+        runs = self._run_or_scan(run, scan)
+        for place, one in enumerate(runs):
+            binning = self._begin_reduction(one, body, where or {}, replace, deadline)
+            for done in self._progress_of(name, one, binning, deadline):
+                if progress:
+                    progress((place + done) / len(runs))
+        if scan is not None:
+            return self.histogram(name, scan=scan)
+        return self.histogram(name, run=run, binning=binning)
+
+    def _run_or_scan(self, run: int | None, scan: str | float | None) -> list[int]:
+        if (run is None) == (scan is None):
+            raise HalvardError("give either run or scan")
+        if run is not None:
+            return [run]
+        if scan is None or not (runs := self._runs_of_scan(scan)):
+            raise HalvardError(f"{self.name} has no finished run of the scan {scan!r}")
+        return [one.id for one in runs]
+
+    def _begin_reduction(
+        self,
+        run: int,
+        body: Json,
+        where: Mapping[str, Bounds | Json],
+        replace: bool,
+        deadline: Deadline,
+    ) -> int:
         earlier = self._reductions(run, deadline) if replace else ()
-        ids = [one["id"] for one in earlier if one["name"] == name and one["state"] != "failed"]
-        sensors = _open_ended(where or {})
+        named = [one for one in earlier if one["name"] == body["name"]]
+        ids = [one["id"] for one in named if one["state"] != "failed"]
+        sensors = _open_ended(where)
         quantities = sensors.keys() & get_args(Quantity)
         if quantities:
             # A sensor may have a quantity's name.
             quantities -= self._await_run(run, deadline).sensors.keys()
         cuts = {quantity: sensors.pop(quantity) for quantity in quantities}
         body = {
+            **body,
             **({"where": cuts} if cuts else {}),
             "id": 1 + secrets.randbits(63),
-            "name": name,
             "replaces": ids[-1] if ids else 0,
-            **_binning(axis, axes, banks, groups_per_bank, monitor, region),
-            **({} if mask is None else _mask(mask)),
-            "veto_mask": veto_mask,
-            "parts": parts or None,
-            "seconds": seconds,
             "sensors": sensors or None,
         }
-        binning = self._order_reduction(run, body, deadline)["histogram"]
+        return int(self._order_reduction(run, body, deadline)["histogram"])
+
+    def _progress_of(
+        self, name: str, run: int, binning: int, deadline: Deadline
+    ) -> Iterator[float]:
         pause = 0.01
         while True:
             own = {one["id"]: one for one in self._reductions(run, deadline)}.get(binning)
             if own is None or own["state"] == "failed":
                 raise HalvardError(own["error"] if own else f"'{name}' was removed or replaced")
-            if progress:
-                progress(own["progress"])
+            yield own["progress"]
             if own["state"] == "done":
-                return self.histogram(name, run=run, binning=binning)
+                return
             if deadline.passed:
-                raise TimeoutError(f"'{name}' is {own['progress']:.0%} done after {timeout} s")
+                raise TimeoutError(
+                    f"'{name}' is {own['progress']:.0%} done after {deadline.timeout} s"
+                )
             time.sleep(pause := min(pause + 0.005, 0.25))
 
-    def remove_reduction(self, name: str, *, run: int) -> None:
-        """Removes a reduction of that run, or cancels it."""
-        deadline = Deadline(self._gateways.patience)
-        named = [one for one in self._reductions(run, deadline) if one["name"] == name]
-        if not named:
-            raise HalvardError(f"run {run} has no reduction '{name}'")
-        for one in named:
-            self._order_reduction(run, {"remove": one["id"]}, deadline)
+    def remove_reduction(
+        self, name: str, *, run: int | None = None, scan: str | float | None = None
+    ) -> None:
+        """Removes a reduction of that run or of that scan's runs, or cancels it."""
+        found = False
+        for its_run in self._run_or_scan(run, scan):
+            deadline = Deadline(self._gateways.patience)
+            for one in self._reductions(its_run, deadline):
+                if one["name"] == name:
+                    self._order_reduction(its_run, {"remove": one["id"]}, deadline)
+                    found = True
+        if not found:
+            whose = f"run {run}" if scan is None else f"the scan {scan!r}"
+            raise HalvardError(f"{whose} has no reduction '{name}'")
 
     def _order_reduction(self, run: int, body: Json, deadline: Deadline) -> Json:
         path = f"{self._path}/reductions/{run}"

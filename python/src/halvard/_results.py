@@ -87,6 +87,8 @@ def uses_of(sources: Sequence[Source], run: int) -> list[Json]:
     for place, one in enumerate(sources):
         if not isinstance(one, Histogram):
             uses += one.used
+        if not isinstance(one, Result) and len(one.runs) > 1:
+            raise HalvardError(f"'{one.name}' is of a scan; name a `run` instead of `of`")
         if place == 0 and one.run in (run, None) and not isinstance(one, Result):
             continue
         if one.run is None:

@@ -51,14 +51,18 @@ def _histogram_path(name: str) -> str:
 
 
 def _span(
-    run: int | None, last: int | None, since: int | None, pulses: tuple[int, int] | None
+    run: int | None,
+    last: int | None,
+    since: int | None,
+    pulses: tuple[int, int] | None,
+    scan: str | float | None,
 ) -> str:
-    given = {"run": run, "last": last, "since": since}
+    given = {"run": run, "last": last, "since": since, "scan": scan}
     spans = [f"{word}:{number}" for word, number in given.items() if number is not None]
     if pulses is not None:
         spans.append(f"pulses:{pulses[0]}-{pulses[1]}")
     if len(spans) > 1:
-        raise HalvardError("give only one of run, last, since and pulses")
+        raise HalvardError("give only one of run, last, since and pulses, or else scan")
     return spans[0] if spans else "run"
 
 
@@ -374,6 +378,7 @@ class Viewer:
         name: str,
         *,
         run: int | None = None,
+        scan: str | float | None = None,
         last: int | None = None,
         since: int | None = None,
         pulses: tuple[int, int] | None = None,
@@ -387,16 +392,17 @@ class Viewer:
         `run` is a run's id, and `last` a number of seconds up to 60. `since` takes the windows
         that begin at or after that pulse, and `pulses` those that begin from the first to the
         last, both in the present `era` unless one is given.
+        `scan` adds up the finished runs whose field `scan` has that value.
         `binning` picks an earlier binning of a rebinned histogram. A run's `part` may also be
         "late", for the events that came after their pulses had closed, or "all".
         `stale` accepts old counts, as while the log is down.
         """
-        span = _span(run, last, since, pulses)
+        span = _span(run, last, since, pulses, scan)
         # Only a stale answer can be older than a picture that this client has had.
         after = self._pictured if stale else None
         query = {"sum": span, "era": era, "binning": binning, "after": after, "stale": stale}
         query["part"] = part
-        picture = self._gateways.request(self._path + _histogram_path(name), query)
+        picture = self._whole_picture(self._path + _histogram_path(name), query)
         histogram = self._unpack(picture, of_run=span.startswith("run"))
         if not stale and run is None:
             self._learn_newest(histogram.seq)
@@ -423,12 +429,26 @@ class Viewer:
         Path(path).write_bytes(self._curve(histogram, {**options, "format": form, "difc": difc}))
 
     def _curve(self, histogram: str, query: dict[str, Any]) -> bytes:
-        query["sum"] = _span(*(query.pop(key, None) for key in ("run", "last", "since", "pulses")))
+        keys = "run", "last", "since", "pulses", "scan"
+        query["sum"] = _span(*(query.pop(key, None) for key in keys))
         if monitor := query.pop("monitor", None):
             query["per"] = f"monitor:{monitor}"
         lists = {key: ",".join(map(str, one)) or None for key, one in query.items() if np.ndim(one)}
         path = f"{self._path}/curves/{urllib.parse.quote(histogram, safe='')}"
+        if "format" not in query:
+            return self._whole_picture(path, query | lists)
+        if query["sum"].startswith("scan:"):
+            self._whole_picture(path, query | lists | {"format": None, "difc": None})
         return self._gateways.request(path, query | lists)
+
+    def _whole_picture(self, path: str, query: Json) -> bytes:
+        """A gateway that takes long over a scan answers with some of its runs, and goes on."""
+        while True:
+            picture = self._gateways.request(path, query)
+            header = split_picture(picture)[0] if query["sum"].startswith("scan:") else {}
+            if not header.get("runs_to_come"):
+                return picture
+            log.warning("%d of the scan's runs are still being added", header["runs_to_come"])
 
     def _banks_of(self, makeup: int) -> dict[str, Json]:
         if makeup > self.description["makeup"]:
@@ -525,8 +545,7 @@ class Viewer:
         if within and not histogram:
             raise ValueError("within needs a histogram")
         if isinstance(runs, str) or not isinstance(runs, Iterable):
-            found = reversed(self.runs(fields={"scan": runs}))
-            points = [run for run in found if run.state == "finished" and not run.cancelled]
+            points = self._runs_of_scan(runs)
         else:
             # A given record may be older than its run's latest omission or late events.
             points = [self.run(run.id if isinstance(run, Run) else int(run)) for run in runs]
@@ -542,6 +561,10 @@ class Viewer:
             )
         scan.add_results([self._results_of(run) for run in scan.runs])
         return scan
+
+    def _runs_of_scan(self, scan: str | float) -> list[Run]:
+        found = reversed(self.runs(fields={"scan": scan}))
+        return [run for run in found if run.state == "finished" and not run.cancelled]
 
     def _results_of(self, run: Run) -> dict[str, Result]:
         heads = run.results

@@ -2,6 +2,7 @@
 
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/file_notes.hpp"
+#include "ops/cli/sum_query.hpp"
 #include "ops/cli/verbs.hpp"
 
 namespace halvard::cli {
@@ -52,9 +53,11 @@ struct CurveOptions {
   std::string instrument;
   std::string histogram;
   std::optional<uint64_t> run;
+  std::optional<std::string> scan;
   std::string monitor;
   bool density = false;
   bool ki_over_kf = false;
+  bool coverage = false;
   std::filesystem::path output;
   std::map<std::string, std::string> query;
 };
@@ -76,11 +79,11 @@ std::string path_of(CurveOptions options) {
   if (!options.monitor.empty()) query["per"] = "monitor:" + options.monitor;
   if (options.density) query["density"] = "true";
   if (options.ki_over_kf) query["ki_over_kf"] = "true";
-  std::string path = fmt::format("/curves/{}?sum=run{}", options.histogram,
-                                 options.run ? fmt::format(":{}", *options.run) : "");
+  if (options.coverage) query["coverage"] = "true";
+  std::string path =
+      fmt::format("/curves/{}?sum={}", options.histogram, sum_of(options.run, options.scan));
   for (const auto& [key, value] : query) {
-    if (!value.empty()) path += fmt::format("&{}=", key);
-    for (const char byte : value) path += fmt::format("%{:02x}", static_cast<uint8_t>(byte));
+    if (!value.empty()) path += fmt::format("&{}={}", key, escaped_for_query(value));
   }
   return path;
 }
@@ -101,6 +104,8 @@ Action define_curve(CLI::App& command) {
   command.add_option("HISTOGRAM", options->histogram, "A histogram, or a reduction")->required();
   command.add_option("--run", options->run, "The sample's run (default: the newest)")
       ->type_name("ID");
+  command.add_option("--scan", options->scan, "Or all finished runs of this scan")
+      ->excludes("--run");
   command.add_option("--monitor", options->monitor, "Divide by its counts, and not by the charge");
   for (const auto& [option, type, summary] : kCurveKeys) {
     std::string key = option;
@@ -109,6 +114,7 @@ Action define_curve(CLI::App& command) {
   }
   command.add_flag("--density", options->density, "Divide by the widths of the bins");
   command.add_flag("--ki-over-kf", options->ki_over_kf, "Multiply by ki / kf");
+  command.add_flag("--coverage", options->coverage, "Give the sample's exposure itself");
   command.add_option("--output", options->output, "The file (default: the standard output)");
   return [options, load = cluster_option(command)] {
     save_curve(load(), *options);

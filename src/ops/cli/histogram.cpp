@@ -7,6 +7,7 @@
 #include "ops/cli/file_notes.hpp"
 #include "ops/cli/pending_changes.hpp"
 #include "ops/cli/shared_options.hpp"
+#include "ops/cli/sum_query.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -30,6 +31,7 @@ struct HistogramOptions {
   std::vector<double> rectangle;
   bool backfill = false;
   std::optional<uint64_t> run;
+  std::optional<std::string> scan;
   std::optional<uint32_t> binning;
   std::optional<uint32_t> rows;
   bool map = false;
@@ -219,8 +221,8 @@ void csv(Call& call, const HistogramOptions& options) {
   }
   call.api->set_patience(kCsvPatience);
   const client::Api::File file = call.api->download(fmt::format(
-      "/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}&part={}&map={}{}",
-      options.name, options.run ? fmt::format(":{}", *options.run) : "",
+      "/histograms/{}?format=csv&sum={}{}{}&normalise={}{}&stale={}&part={}&map={}{}", options.name,
+      sum_of(options.run, options.scan),
       options.binning ? fmt::format("&binning={}", *options.binning) : "",
       options.rows ? fmt::format("&rows={}", *options.rows) : "", by_monitor ? "monitor:" : "",
       options.normalise, options.stale, options.part, options.map,
@@ -289,6 +291,8 @@ Action define_histogram(CLI::App& command) {
     verb->add_flag("--backfill", options->backfill, "Also fill it from the start of the run");
   }
   saving.add_option("--run", options->run, "The run (default: the newest)");
+  saving.add_option("--scan", options->scan, "Or all finished runs of this scan")
+      ->excludes("--run");
   saving
       .add_option("--part", options->part, "The events that came on time (default), late, or both")
       ->check(CLI::IsMember({"on_time", "late", "all"}));

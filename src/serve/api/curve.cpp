@@ -75,6 +75,11 @@ void check_recipe(const Recipe& recipe) {
               (recipe.background_transmission_run == kNoRun && recipe.background_scale == 1 &&
                recipe.background_histogram.empty()),
           "a background's scale, histogram and transmission run need a 'background'");
+  require(!recipe.coverage ||
+              (recipe.background.empty() && recipe.reference.empty() && recipe.asymmetry.empty() &&
+               !recipe.density && !recipe.thickness_cm && !recipe.factor && recipe.scale == 1),
+          "'coverage' is the sample's exposure alone, with no background, reference, asymmetry, "
+          "density, thickness, factor or scale");
   require(recipe.thickness_cm.value_or(1) > 0, "'thickness' must be above 0 cm");
   const double angle = std::abs(recipe.angle_degrees.value_or(1));
   require(angle > 0 && angle <= 90, "'angle' must be from -90 to 90 degrees, and not 0");
@@ -114,6 +119,7 @@ const std::vector<std::string_view>& recipe_keys() {
                                                    "angle",
                                                    "density",
                                                    "ki_over_kf",
+                                                   "coverage",
                                                    "asymmetry",
                                                    "factor",
                                                    "factor_run",
@@ -144,6 +150,7 @@ Recipe parse_recipe(const Json& json) {
                 .angle_degrees = fields.maybe<double>("angle"),
                 .density = fields.get("density", false),
                 .ki_over_kf = fields.get("ki_over_kf", false),
+                .coverage = fields.get("coverage", false),
                 .asymmetry = numbers_in(fields, "asymmetry"),
                 .factor = array_in(fields, "factor"),
                 .resolution = array_in(fields, "resolution"),

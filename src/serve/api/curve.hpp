@@ -43,6 +43,8 @@ struct Recipe {
   std::optional<double> angle_degrees;
   bool density = false;
   bool ki_over_kf = false;
+  /// The curve is the sample's exposure itself.
+  bool coverage = false;
   /// The periods of spin up and down, or none.
   std::vector<uint64_t> asymmetry;
 

@@ -54,6 +54,13 @@ inline constexpr size_t kMaxDownloadBytes = size_t{1} << 30;
 inline constexpr int kMaxCommandKeys = 20'000;
 inline constexpr size_t kMaxRunsAtOnce = 1000;
 inline constexpr size_t kMaxReplays = 4;
+inline constexpr size_t kMaxRunsOfAScan = 4096;
+inline constexpr size_t kMaxScanSums = 256;
+inline constexpr size_t kMaxScanBytes = size_t{1} << 30;
+inline constexpr Duration kScanLinger = 600s;
+/// After so long, a question gets those runs of its scan that have been added so far.
+inline constexpr Duration kScanPatience = 20s;
+inline constexpr Duration kLiveScanPatience = 2s;
 inline constexpr uint32_t kMaxSlidingSeconds = 60;
 inline constexpr double kPictureBytesPerSecond = 2e6;
 

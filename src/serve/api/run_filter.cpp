@@ -24,6 +24,8 @@ ValueRange parse_bounds(const std::string& key, std::string_view text) {
                 key);
 }
 
+}  // namespace
+
 bool field_is(const RunField& field, const std::string& wanted) {
   if (field.form == RunField::Form::kNumber && field.text() != wanted) {
     // Whole numbers may be too long for a double to tell apart.
@@ -32,8 +34,6 @@ bool field_is(const RunField& field, const std::string& wanted) {
   }
   return std::ranges::count(field.texts, wanted) > 0;
 }
-
-}  // namespace
 
 RunFilter RunFilter::take_from(std::map<std::string, std::string>& query) {
   RunFilter filter;

@@ -7,6 +7,9 @@
 
 namespace halvard::gateway {
 
+/// Whether it equals the text, or has it in its list.
+bool field_is(const RunField& field, const std::string& wanted);
+
 /// What the runs of a search must all have.
 class RunFilter {
  public:

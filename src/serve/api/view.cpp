@@ -28,6 +28,8 @@ Span parse_span(const Instrument& instrument, std::string_view text) {
   if (word == "run" && number && *number != kNoRun) {
     return {.kind = Span::Kind::kRun, .number = *number};
   }
+  if (word == "scan" && !rest.empty())
+    return {.kind = Span::Kind::kScan, .scan = std::string(rest)};
   if (word == "since" && number) return {.kind = Span::Kind::kRange, .from = Pulse{*number}};
   const auto first = parse_number<uint64_t>(split(rest, '-').first);
   const auto last = parse_number<uint64_t>(split(rest, '-').second);
@@ -35,16 +37,15 @@ Span parse_span(const Instrument& instrument, std::string_view text) {
     return {.kind = Span::Kind::kRange, .from = Pulse{*first}, .to = Pulse{*last + 1}};
   }
   throw Refusal(Status::kBadRequest,
-                "'sum' must be window, last:N (1 to {} seconds), run, run:ID, since:PULSE or "
-                "pulses:FIRST-LAST",
+                "'sum' must be window, last:N (1 to {} seconds), run, run:ID, scan:NAME, "
+                "since:PULSE or pulses:FIRST-LAST",
                 kMaxSlidingSeconds);
 }
 
 RunPart parse_part(const std::string& text, const View& view) {
   for (const RunPart part : {RunPart::kOnTime, RunPart::kLate, RunPart::kAll}) {
     if (text != name_of(part)) continue;
-    if (part == RunPart::kOnTime || (view.span.kind == Span::Kind::kRun && !view.region))
-      return part;
+    if (part == RunPart::kOnTime || (view.span.is_of_runs() && !view.region)) return part;
     throw Refusal(Status::kBadRequest,
                   "late events are in no window, so only a run's sum has the part '{}'", text);
   }
@@ -79,6 +80,7 @@ std::string View::key() const {
                                  width, height, columns, rows, coarse, mask);
   if (map) text += fmt::format(" map {} {}", layer, layers);
   if (span.part != RunPart::kOnTime) text += fmt::format(" {}", name_of(span.part));
+  if (!span.scan.empty()) text += fmt::format(" scan {} {}", span.scan.size(), span.scan);
   if (era) text += fmt::format(" era {}", *era);
   if (places) text += " places";
   if (curve) text += " curve " + curve->text;
@@ -131,6 +133,11 @@ View parse_view(const Instrument& instrument, const Json& json) {
     throw Refusal(Status::kBadRequest, "give only one of 'mask', 'places', 'curve' and 'region'");
   if (view.curve && view.span.part == RunPart::kLate)
     throw Refusal(Status::kBadRequest, "late events alone have no exposure, and so no curve");
+  if (view.span.kind != Span::Kind::kScan) return view;
+  if (view.places || view.region)
+    throw Refusal(Status::kBadRequest, "a scan has no 'places' and no 'region'; ask for one run");
+  if (view.curve && !view.curve->transmitted.empty())
+    throw Refusal(Status::kBadRequest, "a scan has no 'transmitted'; add its runs with 'also'");
   return view;
 }
 

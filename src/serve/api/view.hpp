@@ -23,14 +23,18 @@ struct Span {
     kRun,
     /// The windows that begin at or after `from`, and before `to`.
     kRange,
+    /// The finished runs whose field `scan` is `scan`.
+    kScan,
   };
   Kind kind = Kind::kSliding;
   uint64_t number = 1;
   Pulse from;
   Pulse to = Pulse::max();
   RunPart part = RunPart::kOnTime;
+  std::string scan;
 
   bool bounded() const { return to != Pulse::max(); }
+  bool is_of_runs() const { return kind == Kind::kRun || kind == Kind::kScan; }
   auto operator<=>(const Span&) const = default;
 };
 

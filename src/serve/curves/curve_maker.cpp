@@ -26,43 +26,6 @@ uint64_t acceptance_key(const Measurement& measurement) {
   return checksum(encode(measurement.flux.value().spec.axis).span(), of_pixels);
 }
 
-void check_size(const Instrument& first, const Ingredients& all) {
-  std::set<uint64_t> geometries;
-  AcceptanceSize size;
-  uint64_t pixel_steps = 0;
-  uint64_t weights = 0;
-  for (const auto* term :
-       {&all.sample, &all.background, &all.reference, &all.reference_background}) {
-    for (const Measurement& one : *term) {
-      if (!one.flux || !geometries.insert(acceptance_key(one)).second) continue;
-      const Counted& own = one.detectors;
-      const AcceptanceSize its = size_of_acceptance(first.under(own.spec.makeup), own.spec,
-                                                    own.tile, one.flux->spec.axis.value());
-      pixel_steps += its.pixels * its.steps;
-      weights += its.cells * its.bins;
-      size = {std::max(size.pixels, its.pixels), its.steps, std::max(size.cells, its.cells),
-              its.bins};
-    }
-  }
-  const std::string times =
-      geometries.size() > 1 ? fmt::format(" times {} geometries", geometries.size()) : "";
-  const char* const or_runs = geometries.size() > 1 ? "runs, " : "";
-  if (pixel_steps > kMaxPixelSteps) {
-    throw Refusal(
-        Status::kBadRequest,
-        "this curve is too large: {} pixels times {} steps of wavelength{} are {}, and the "
-        "limit is {}; ask for fewer {}banks or bins of the monitor",
-        size.pixels, size.steps, times, pixel_steps, kMaxPixelSteps, or_runs);
-  }
-  if (weights > kMaxWeights) {
-    throw Refusal(
-        Status::kBadRequest,
-        "this curve is too large: {} cells times {} wavelengths{} are {}, and the limit is "
-        "{}; ask for fewer {}columns or rows",
-        size.cells, size.bins, times, weights, kMaxWeights, or_runs);
-  }
-}
-
 CurveAxis curve_axis(const Axis& axis, uint32_t first, uint32_t count, uint32_t step) {
   CurveAxis made{axis.quantity, std::string(axis_name(axis)), std::string(unit_of(axis)),
                  axis.logarithmic};
@@ -163,6 +126,7 @@ class CurveMaker {
   /// Adds the cell's reference to `references`, if there is one.
   Uncertain at(uint32_t row, uint32_t column, const Uncertain& background,
                std::vector<CellDivisor>& references) {
+    if (recipe_.coverage) return sample_.parts_at(row, column).exposure;
     Uncertain value = sample_.at(row, column);
     value.add(background, -1);
     value.scale(recipe_.scale / recipe_.thickness_cm.value_or(1));
@@ -255,6 +219,8 @@ class CurveMaker {
 
   std::string unit() const {
     if (curve_.kind != Curve::Kind::kIntensity) return {};
+    if (recipe_.coverage && !recipe_.incident.empty()) return "sr*counts";
+    if (recipe_.coverage) return own_.monitor ? "counts" : "uAh";
     if (!recipe_.incident.empty()) return recipe_.thickness_cm ? "1/cm" : "1/sr";
     std::string unit = own_.monitor ? "1" : "counts/uAh";
     for (const CurveAxis& axis : curve_.axes) {
@@ -268,7 +234,7 @@ class CurveMaker {
     if (!recipe_.reference.empty()) curve_.kind = Curve::Kind::kRatio;
     if (!recipe_.asymmetry.empty()) curve_.kind = Curve::Kind::kAsymmetry;
     curve_.unit = unit();
-    curve_.is_sum = !is_ratio() && !recipe_.density;
+    curve_.is_sum = recipe_.coverage ? !recipe_.incident.empty() : !is_ratio() && !recipe_.density;
     curve_.instrument = first_.name;
     Extent extent = own_.extent;
     extent.complete = all_.complete;
@@ -305,6 +271,43 @@ class CurveMaker {
 };
 
 }  // namespace
+
+void check_size(const Instrument& first, const Ingredients& all) {
+  std::set<uint64_t> geometries;
+  AcceptanceSize size;
+  uint64_t pixel_steps = 0;
+  uint64_t weights = 0;
+  for (const auto* term :
+       {&all.sample, &all.background, &all.reference, &all.reference_background}) {
+    for (const Measurement& one : *term) {
+      if (!one.flux || !geometries.insert(acceptance_key(one)).second) continue;
+      const Counted& own = one.detectors;
+      const AcceptanceSize its = size_of_acceptance(first.under(own.spec.makeup), own.spec,
+                                                    own.tile, one.flux->spec.axis.value());
+      pixel_steps += its.pixels * its.steps;
+      weights += its.cells * its.bins;
+      size = {std::max(size.pixels, its.pixels), its.steps, std::max(size.cells, its.cells),
+              its.bins};
+    }
+  }
+  const std::string times =
+      geometries.size() > 1 ? fmt::format(" times {} geometries", geometries.size()) : "";
+  const char* const or_runs = geometries.size() > 1 ? "runs, " : "";
+  if (pixel_steps > kMaxPixelSteps) {
+    throw Refusal(
+        Status::kBadRequest,
+        "this curve is too large: {} pixels times {} steps of wavelength{} are {}, and the "
+        "limit is {}; ask for fewer {}banks or bins of the monitor",
+        size.pixels, size.steps, times, pixel_steps, kMaxPixelSteps, or_runs);
+  }
+  if (weights > kMaxWeights) {
+    throw Refusal(
+        Status::kBadRequest,
+        "this curve is too large: {} cells times {} wavelengths{} are {}, and the limit is "
+        "{}; ask for fewer {}columns or rows",
+        size.cells, size.bins, times, weights, kMaxWeights, or_runs);
+  }
+}
 
 Curve make_curve(const Instrument& first, const Ingredients& ingredients,
                  const FindAcceptance& find_acceptance, PixelNotes& pixel_notes) {

@@ -10,6 +10,9 @@ namespace halvard::gateway {
 /// The acceptance of a measurement that has an incident monitor.
 using FindAcceptance = std::function<std::shared_ptr<const Acceptance>(const Measurement&)>;
 
+/// Throws a `Refusal` if their acceptances would be too large.
+void check_size(const Instrument& first, const Ingredients& all);
+
 /// `first` is the first description. Throws `Error`, and at once if the curve is too large.
 Curve make_curve(const Instrument& first, const Ingredients& ingredients,
                  const FindAcceptance& find_acceptance, PixelNotes& pixel_notes);

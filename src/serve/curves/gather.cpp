@@ -5,8 +5,10 @@
 #include "model/instrument/needs.hpp"
 #include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
+#include "pipeline/frames/summed_sources.hpp"
 #include "serve/curves/counted_pixels.hpp"
 #include "serve/curves/ki_over_kf.hpp"
+#include "serve/curves/stack.hpp"
 #include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
@@ -30,22 +32,24 @@ auto pixels_of(const HistogramSpec& spec) {
 class Gatherer {
  public:
   Gatherer(const Instrument& instrument, const View& view, const FindSum& find_sum,
-           const CountLate& count_late, PastGeometry& geometry)
+           const CountLate& count_late, PastGeometry& geometry, StackedScan scan = {})
       : instrument_(instrument),
         view_(view),
         recipe_(*view.curve),
         find_sum_(find_sum),
         count_late_(count_late),
         geometry_(geometry),
+        scan_(std::move(scan)),
         all_{recipe_} {}
 
   std::optional<Ingredients> gather() {
-    std::vector<RunId> sample{kNoRun};
-    sample.insert(sample.end(), recipe_.also.begin(), recipe_.also.end());
+    std::vector<RunId> sample = recipe_.also;
+    scan_.stack ? take_scan() : void(sample.insert(sample.begin(), kNoRun));
     const std::string& own = view_.histogram;
     const auto or_own = [&](const std::string& name) { return name.empty() ? own : name; };
     const std::string other = or_own(recipe_.reference_histogram);
-    all_.sample = measure(own, sample, recipe_.transmission_run, recipe_.ki_over_kf);
+    std::ranges::move(measure(own, sample, recipe_.transmission_run, recipe_.ki_over_kf),
+                      std::back_inserter(all_.sample));
     all_.background = measure(or_own(recipe_.background_histogram), recipe_.background,
                               recipe_.background_transmission_run, recipe_.ki_over_kf);
     all_.reference = measure(other, recipe_.reference, kNoRun, /*weighed=*/false);
@@ -88,7 +92,31 @@ class Gatherer {
     return gather();
   }
 
+  std::optional<Ingredients> gather_like(const std::optional<Measurement>& first) {
+    may_be_blank_ = true;
+    if (first && first->flux) wavelengths_ = first->flux->spec.axis;
+    std::optional<Ingredients> all = gather_with_copies();
+    if (all && first) check_alike(first->detectors, all->sample.front().detectors);
+    return all;
+  }
+
  private:
+  void take_scan() {
+    const Stack& stack = *scan_.stack;
+    Counted& counted =
+        all_.sample.emplace_back(Measurement{.detectors = stack.detectors, .stack = scan_.stack})
+            .detectors;
+    counted.extent.runs_to_come = scan_.runs_to_come;
+    of_map_ = counted.spec.axes().size() > 1;
+    all_.version = scan_.version;
+    all_.complete = counted.extent.complete && scan_.runs_to_come == 0;
+    const LateNews late = count_late_(view_);
+    const Summed pulses{counted.spec, DenseBins(), counted.extent};
+    for (std::string& note : notes_from_run(instrument_, pulses, view_.span, counted.monitor,
+                                            late.doubts, late.shortfalls))
+      all_.run_notes.insert(std::move(note));
+  }
+
   /// With `kNoRun`, it is of the view's own sum.
   View view_of(const std::string& histogram, RunId run) const {
     View view = view_;
@@ -236,7 +264,24 @@ class Gatherer {
     return term;
   }
 
+  bool has_nothing(const Counted& counted, const Normalisation& per) const {
+    const Exposure& exposure = counted.extent.exposure;
+    const auto had_beam = [&](SourceIndex source) {
+      const Live live = exposure.of(source);
+      return live.charge_uah > 0 || (per.by_monitor && live.good_pulses > 0 &&
+                                     exposure.tallies_of(*per.by_monitor).counted() > 0);
+    };
+    return std::ranges::none_of(counted.counts, std::identity()) &&
+           std::ranges::none_of(sources_of(instrument_.under(counted.spec.makeup), counted.spec),
+                                had_beam);
+  }
+
   void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) {
+    if (may_be_blank_ && has_nothing(counted, per)) {
+      counted.is_blank = true;
+      counted.monitor = per.by_monitor;
+      return;
+    }
     if (!has_many_divisors(instrument_.under(summed.spec.makeup), summed.spec))
       return fill_in_divisors(instrument_, summed, per, counted);
     lacks_copies_ = !copies_sums_;
@@ -410,6 +455,7 @@ class Gatherer {
   const FindSum& find_sum_;
   const CountLate& count_late_;
   PastGeometry& geometry_;
+  StackedScan scan_;
   Ingredients all_;
   std::optional<Axis> wavelengths_;
   /// Whether the sample has several axes, once that is known.
@@ -418,18 +464,28 @@ class Gatherer {
   bool waits_ = false;
   bool copies_sums_ = false;
   bool lacks_copies_ = false;
+  bool may_be_blank_ = false;
 };
 
 }  // namespace
 
 std::optional<Ingredients> gather(const Instrument& instrument, const View& view,
                                   const FindSum& find_sum, const CountLate& count_late,
-                                  PastGeometry& geometry, uint64_t known_version) {
-  Gatherer first(instrument, view, find_sum, count_late, geometry);
+                                  PastGeometry& geometry, uint64_t known_version,
+                                  const StackedScan& scan) {
+  Gatherer first(instrument, view, find_sum, count_late, geometry, scan);
   std::optional<Ingredients> all = first.gather();
   if (!all || all->version == known_version) return std::nullopt;
   if (!first.lacks_copies()) return all;
-  return Gatherer(instrument, view, find_sum, count_late, geometry).gather_with_copies();
+  return Gatherer(instrument, view, find_sum, count_late, geometry, scan).gather_with_copies();
+}
+
+std::optional<Ingredients> gather_for_stack(const Instrument& instrument, const View& view,
+                                            const FindSum& find_sum, PastGeometry& geometry,
+                                            const std::optional<Measurement>& first) {
+  // Late news may come after a run has been added, so it is taken for the whole scan each time.
+  const CountLate no_news = [](const View& /*view*/) { return LateNews{0}; };
+  return Gatherer(instrument, view, find_sum, no_news, geometry).gather_like(first);
 }
 
 void finish_gathering(const Instrument& instrument, Ingredients& all) {

@@ -32,6 +32,8 @@ struct Counted {
   std::vector<uint64_t> unjoined;
   /// Fills in `divisors` and `doubts`, if that is still to be done. It takes the first description.
   std::function<void(const Instrument&, Counted&)> find_divisors;
+  /// It is of a scan's run that had no beam and no counts, so all its divisors are 0.
+  bool is_blank = false;
 
   bool has_divisor() const {
     return std::ranges::any_of(divisors, [](double divisor) { return divisor > 0; });
@@ -48,7 +50,9 @@ struct MonitorPair {
   Counted after;
 };
 
-/// One of the runs of a term.
+struct Stack;
+
+/// One of the runs of a term, or a whole scan.
 struct Measurement {
   Counted detectors;
   /// The spectrum of the monitor that `detectors` are divided by. Where the run gives its own
@@ -58,6 +62,8 @@ struct Measurement {
   std::optional<MonitorPair> transmission;
   /// The monitor before the sample, if there is a `flux`.
   std::optional<SourceIndex> incident;
+  /// A scan's. It stands in for the divisors of `detectors`, and for all the rest.
+  std::shared_ptr<const Stack> stack;
 };
 
 struct Ingredients {

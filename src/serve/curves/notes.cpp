@@ -67,6 +67,10 @@ class Noter {
     for (const auto* term :
          {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
       for (const Measurement& one : *term) {
+        if (one.stack) {
+          note_stack(one);
+          continue;
+        }
         const auto [tzero, masked] = pixel_notes(one.detectors);
         if (tzero) add("{}", *tzero);
         // In a ratio such cells have no value.
@@ -92,6 +96,15 @@ class Noter {
   void add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     std::string note = fmt::format(format, std::forward<Arguments>(arguments)...);
     if (std::ranges::count(notes_, note) == 0) notes_.push_back(std::move(note));
+  }
+
+  void note_stack(const Measurement& scan) {
+    for (const std::string& note : scan.stack->notes) add("{}", note);
+    if (scan.stack->more_notes > 0)
+      add("The scan's runs have {} more such notes.", scan.stack->more_notes);
+    if (!scan.detectors.changed.empty())
+      add("The scan's runs differ in their {}.", listed(scan.detectors.changed));
+    note_shared_events(scan.detectors);
   }
 
   void note_geometry(const Counted& counted) {

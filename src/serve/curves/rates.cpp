@@ -183,6 +183,12 @@ double Inputs::covariance(const Uncertain& one, const Uncertain& other, bool wit
   return sum;
 }
 
+double Inputs::doubt_of(const Uncertain& value) const {
+  double sum = 0;
+  for (const auto& [input, shift] : value.terms) sum += is_doubt_[input] ? std::abs(shift) : 0;
+  return sum;
+}
+
 double Inputs::error_of(const Uncertain& value) const {
   return std::sqrt(covariance(value, value, /*with_doubts=*/true));
 }
@@ -219,6 +225,10 @@ size_t Inputs::of_doubts(const Counted& counted) {
   return take("doubt " + events_of(counted), counted);
 }
 
+size_t Inputs::of_exposures(const Counted& counted) {
+  return take("exposure " + events_of(counted), counted);
+}
+
 size_t Inputs::of_divisors(const Counted& counted) {
   return take(fmt::format("monitor {} {}", counted.monitor.value(), counted.monitor_total()),
               counted);
@@ -230,6 +240,12 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     : inputs_(inputs) {
   for (const Measurement& one : term) {
     Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
+    if (one.stack) {
+      run.stack = one.stack.get();
+      run.divisors_input = inputs.of_exposures(one.detectors);
+      run.doubts_input = inputs.of_doubts(one.detectors);
+      continue;
+    }
     if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
     run.is_in_divisor = one.detectors.monitor &&
                         one.detectors.monitor == first.find_source(one.detectors.spec.monitor);
@@ -332,18 +348,38 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     exposure.terms.push_back({doubts_input + cell, off});
 }
 
-Uncertain Rates::at(uint32_t row, uint32_t column) {
-  Uncertain counts;
-  Uncertain exposure;
-  Unresolved sharp;
-  Unresolved hidden;
-  Blur blur;
+void Rates::Run::add_stacked(size_t cell, Fraction& parts) const {
+  const StackedCell& own = stack->cells[cell];
+  const double spread = std::sqrt(own.exposure_variance);
+  // The counts vary with the exposure by so much, and otherwise by themselves.
+  const double shared = spread > 0 ? own.covariance / spread : 0;
+  const double alone = std::sqrt(std::max(own.counts_variance - shared * shared, 0.0));
+  parts.counts.add({own.counts, {{counts_input + cell, alone}, {divisors_input + cell, shared}}});
+  parts.exposure.add(
+      {own.exposure, {{divisors_input + cell, spread}, {doubts_input + cell, own.doubt}}});
+  if (!stack->spectrum) return;
+  parts.sharp.add(own.sharp.sum, *stack->spectrum, own.sharp.bin);
+  parts.hidden.add(own.hidden.sum, *stack->spectrum, own.hidden.bin);
+}
+
+Rates::Fraction Rates::parts_at(uint32_t row, uint32_t column) const {
+  Fraction parts;
   for (const Run& run : runs_) {
     const Tile& tile = run.detectors->tile;
     const uint32_t own_row = tile.rows > 1 ? row : 0;
-    counts.add(run.counts_in(size_t{own_row} * tile.columns + column));
-    run.add_exposure(own_row, column, exposure, sharp, hidden, blur);
+    const size_t cell = size_t{own_row} * tile.columns + column;
+    if (run.stack != nullptr) {
+      run.add_stacked(cell, parts);
+      continue;
+    }
+    parts.counts.add(run.counts_in(cell));
+    run.add_exposure(own_row, column, parts.exposure, parts.sharp, parts.hidden, parts.blur);
   }
+  return parts;
+}
+
+Uncertain Rates::at(uint32_t row, uint32_t column) {
+  auto [counts, exposure, sharp, hidden, blur] = parts_at(row, column);
   if (blur.uneven > 0 && blur.uneven > kMostUnresolved * blur.flux) {
     ++cells_in_wide_;
     return {NAN};
@@ -351,6 +387,28 @@ Uncertain Rates::at(uint32_t row, uint32_t column) {
   if (!sharp.tell(sharp_edges_, counts.value, exposure.value))
     hidden.tell(hidden_edges_, counts.value, exposure.value);
   return runs_.empty() ? counts : inputs_.quotient(std::move(counts), exposure);
+}
+
+void Rates::add_to(std::span<StackedCell> cells) const {
+  const auto add_unresolved = [](const Unresolved& more, StackedCell::Unresolved& all) {
+    all.sum += static_cast<float>(more.sum);
+    if (more.most > all.most)
+      all = {all.sum, static_cast<float>(more.most), static_cast<uint32_t>(more.bin)};
+  };
+  const uint32_t columns = runs_.front().detectors->tile.columns;
+  for (uint32_t at = 0; at < cells.size(); ++at) {
+    // A scan has no transmission, and so no blur.
+    const auto [counts, exposure, sharp, hidden, blur] = parts_at(at / columns, at % columns);
+    StackedCell& cell = cells[at];
+    cell.counts += counts.value;
+    cell.exposure += exposure.value;
+    cell.counts_variance += inputs_.covariance(counts, counts);
+    cell.exposure_variance += inputs_.covariance(exposure, exposure);
+    cell.covariance += inputs_.covariance(counts, exposure);
+    cell.doubt += inputs_.doubt_of(exposure);
+    add_unresolved(sharp, cell.sharp);
+    add_unresolved(hidden, cell.hidden);
+  }
 }
 
 }  // namespace halvard::gateway

@@ -2,6 +2,7 @@
 
 #include "serve/curves/curve_maker.hpp"
 #include "serve/curves/ki_over_kf.hpp"
+#include "serve/curves/stack.hpp"
 #include "serve/curves/transmission.hpp"
 #include "serve/curves/uncertain.hpp"
 
@@ -18,6 +19,8 @@ class Inputs {
   size_t of_total(const Counted& counted);
   size_t of_divisors(const Counted& counted);
   size_t of_doubts(const Counted& counted);
+  /// Of a scan, whose runs' monitors have been added up.
+  size_t of_exposures(const Counted& counted);
 
   double error_of(const Uncertain& value) const;
   /// Doubts are bounds, and bias nothing.
@@ -25,6 +28,8 @@ class Inputs {
   /// It is NaN unless `below` is above 0. The mean of 1 / n is more than 1 over the mean of n, and
   /// this takes that bias off: over independent counts, it divides by n + 1.
   Uncertain quotient(Uncertain above, const Uncertain& below) const;
+  /// The sum of its terms that are doubts.
+  double doubt_of(const Uncertain& value) const;
 
  private:
   size_t take(const std::string& what, const Counted& counted);
@@ -61,16 +66,6 @@ class Rates {
         const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
         const FindAcceptance& find_acceptance);
 
-  /// It is 0 for a term without runs.
-  Uncertain at(uint32_t row, uint32_t column);
-  /// Those of the cells that `at` has given.
-  const SharpEdges& sharp_edges() const { return sharp_edges_; }
-  /// Those that noise may hide in a spectrum's outermost bins, for the other cells.
-  const SharpEdges& hidden_edges() const { return hidden_edges_; }
-  /// How many have no value, since they have only a part of a wide stretch.
-  size_t cells_in_wide() const { return cells_in_wide_; }
-
- private:
   /// By how much a cell's exposure may be off for the spectrum's shape within bins.
   struct Unresolved {
     double sum = 0;
@@ -91,6 +86,28 @@ class Rates {
     double flux = 0;
   };
 
+  /// What a cell's rate is the quotient of.
+  struct Fraction {
+    Uncertain counts;
+    Uncertain exposure;
+    Unresolved sharp;
+    Unresolved hidden;
+    Blur blur;
+  };
+
+  Fraction parts_at(uint32_t row, uint32_t column) const;
+  /// It is 0 for a term without runs.
+  Uncertain at(uint32_t row, uint32_t column);
+  /// Adds each cell's parts. The term has runs.
+  void add_to(std::span<StackedCell> cells) const;
+  /// Those of the cells that `at` has given.
+  const SharpEdges& sharp_edges() const { return sharp_edges_; }
+  /// Those that noise may hide in a spectrum's outermost bins, for the other cells.
+  const SharpEdges& hidden_edges() const { return hidden_edges_; }
+  /// How many have no value, since they have only a part of a wide stretch.
+  size_t cells_in_wide() const { return cells_in_wide_; }
+
+ private:
   struct Run {
     const Counted* detectors = nullptr;
     size_t counts_input = 0;
@@ -109,7 +126,9 @@ class Rates {
     double flux_counts = 0;
     /// By what fraction one wavelength's part of those may be off.
     double flux_doubt = 0;
+    const Stack* stack = nullptr;
 
+    void add_stacked(size_t cell, Fraction& parts) const;
     Uncertain counts_in(size_t cell) const;
     void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure, Unresolved& sharp,
                       Unresolved& hidden, Blur& blur) const;

@@ -227,6 +227,18 @@ void DenseBins::add(const Totals& totals, HistogramId id) {
   });
 }
 
+void DenseBins::add(const DenseBins& other) {
+  other.settle();
+  const auto pages = static_cast<uint32_t>(pages_.size());
+  in_parts(uint64_t{pages} * kPageBins, [&](WorkPart part) {
+    for (uint32_t page = part.begin(pages); page < part.end(pages); ++page) {
+      bins::WideCounts counts{};
+      other.add_to(size_t{page} * kPageBins, counts);
+      if (std::ranges::any_of(counts, std::identity())) change_page(counts, false, pages_[page]);
+    }
+  });
+}
+
 void DenseBins::add_to(size_t first, std::span<uint64_t> sums) const {
   settle();
   while (!sums.empty()) {

@@ -28,6 +28,8 @@ class DenseBins {
   void subtract(Parts parts) { note({std::move(parts), true}); }
   void assign(const Totals& totals, HistogramId id);
   void add(const Totals& totals, HistogramId id);
+  /// It has the same size.
+  void add(const DenseBins& other);
 
   /// Makes the changes that wait. Only after that may several threads read at once.
   void settle() const;

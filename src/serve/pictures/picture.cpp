@@ -193,18 +193,22 @@ void reduce(const Summed& summed, Cells& cells) {
 Json describe(const Instrument& instrument, const HistogramSpec& spec, const Extent& extent,
               uint64_t seq) {
   const bool empty = extent.empty();
-  return json_object({{"seq", seq},
-                      {"histogram", describe(instrument, spec)},
-                      {"run", run_or_null(extent.run)},
-                      {"first_run", run_or_null(extent.first_run)},
-                      {"last_run", run_or_null(extent.last_run)},
-                      {"era", empty ? Json() : Json(era_of(extent.begin))},
-                      {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
-                      {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
-                      {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
-                      {"part", name_of(extent.part)},
-                      {"complete", extent.complete},
-                      {"exposure", describe(instrument.under(spec.makeup), extent.exposure)}});
+  Json header =
+      json_object({{"seq", seq},
+                   {"histogram", describe(instrument, spec)},
+                   {"run", run_or_null(extent.run)},
+                   {"first_run", run_or_null(extent.first_run)},
+                   {"last_run", run_or_null(extent.last_run)},
+                   {"era", empty ? Json() : Json(era_of(extent.begin))},
+                   {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
+                   {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
+                   {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
+                   {"part", name_of(extent.part)},
+                   {"complete", extent.complete && extent.runs_to_come == 0},
+                   {"exposure", describe(instrument.under(spec.makeup), extent.exposure)}});
+  if (!extent.runs.empty())
+    header.update({{"runs", extent.runs}, {"runs_to_come", extent.runs_to_come}});
+  return header;
 }
 
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,

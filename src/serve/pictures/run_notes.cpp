@@ -48,7 +48,11 @@ std::vector<std::string> notes_from_run(const Instrument& instrument, const Summ
         "It is not known whether a reading came too late for these pulses, since no run's record "
         "was at hand for some of them.");
   }
-  if (span.kind != Span::Kind::kRun) note_late_events_of_range(shortfalls, notes);
+  if (const uint32_t lacking = summed.extent.runs_to_come; lacking > 0) {
+    notes.push_back(fmt::format("{} of the scan's runs are still being added.", lacking));
+  }
+  if (span.kind != Span::Kind::kRun && span.part == RunPart::kOnTime)
+    note_late_events_of_range(shortfalls, notes);
   std::map<SourceIndex, std::vector<RunId>> omitting;
   for (const auto& [id, shortfall] : shortfalls) {
     for (const SourceIndex source : shortfall.omitting) omitting[source].push_back(id);

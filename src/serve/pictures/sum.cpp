@@ -4,6 +4,27 @@
 
 namespace halvard::gateway {
 
+bool Extent::overlaps(const Extent& other) const {
+  const auto lacks = [](const Extent& scan, RunId id) {
+    return !scan.runs.empty() && id != kNoRun && !std::ranges::binary_search(scan.runs, id);
+  };
+  return std::max(begin, other.begin) < std::min(end, other.end) && !lacks(*this, other.run) &&
+         !lacks(other, run);
+}
+
+void Extent::add_run(const Extent& later) {
+  run = runs.empty() ? later.run : kNoRun;
+  runs.push_back(later.run);
+  first_run = runs.front();
+  last_run = runs.back();
+  part = later.part;
+  complete = complete && later.complete;
+  exposure += later.exposure;
+  if (later.empty()) return;
+  begin = std::min(begin, later.begin);
+  end = std::max(end, later.end);
+}
+
 std::string Extent::name(bool run_has_late) const {
   std::string text;
   if (run != kNoRun) {
@@ -14,7 +35,7 @@ std::string Extent::name(bool run_has_late) const {
   text += empty() ? "no-pulses" : fmt::format("pulses-{}-{}", begin, end - 1);
   if (part != RunPart::kOnTime) text += part == RunPart::kLate ? "-only-late" : "-with-late";
   if (part == RunPart::kOnTime && run_has_late) text += "-without-late";
-  return complete ? text : text + "-partial";
+  return complete && runs_to_come == 0 ? text : text + "-partial";
 }
 
 Sum::Sum(HistogramSpec spec, uint32_t size, Span span)

@@ -25,11 +25,14 @@ struct Extent {
   RunPart part = RunPart::kOnTime;
   /// As in a `Delta`, of any of its windows. A run or a reduction has `extremes` instead.
   std::map<std::string, OutOfStep> out_of_step;
+  /// A scan has the pulses of only these, in rising order, and has yet to add so many more.
+  std::vector<RunId> runs;
+  uint32_t runs_to_come = 0;
 
   bool empty() const { return begin >= end; }
-  bool overlaps(const Extent& other) const {
-    return std::max(begin, other.begin) < std::min(end, other.end);
-  }
+  bool overlaps(const Extent& other) const;
+  /// Makes it a scan's, with one run more.
+  void add_run(const Extent& later);
   /// As a part of a file's name, such as `run-17-pulses-100-125`.
   std::string name(bool run_has_late = false) const;
 };

@@ -130,6 +130,14 @@ void Sums::sweep() {
   recent_.limit_to(std::exchange(longest_, 0));
 }
 
+void Sums::drop_run(RunId run) {
+  std::erase_if(held_, [run](const auto& item) {
+    const auto& [key, held] = item;
+    return key.span.kind == Span::Kind::kRun && key.span.number == run && !held.loading &&
+           !held.reader;
+  });
+}
+
 void Sums::drop_regions_unused_for(Duration time) {
   std::erase_if(regions_, [&](const auto& item) { return env_.now() - item.second.used > time; });
 }

@@ -28,6 +28,8 @@ class Sums {
   void on_restored() { notice_restore(frame_state_.next); }
   /// Drops what nobody has asked for lately.
   void sweep();
+  /// The same at once, for the sums of a finished run that have been read.
+  void drop_run(RunId run);
 
   // Null means not yet. A result lasts until the next call. They may throw a `Refusal`.
   const Summed* of_windows(const HistogramSpec& spec, const Span& span);

@@ -40,10 +40,16 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
     *array = array_for(open, **choice);
     if (!*array) return;
   }
+  StackedScan scan;
+  if (view.span.kind == Span::Kind::kScan) {
+    const std::optional<ScanSoFar> so_far = sum_of_scan(open);
+    if (!so_far) return;
+    scan = {so_far->sum->stack, so_far->runs_to_come, so_far->version};
+  }
   // Those that need solid angles can take many seconds, so they hold up no other kind.
   const char* const quick = view.download ? "curves" : "live-curves";
   const std::optional<Turn> turn =
-      take_turn(id, view, view.curve->incident.empty() ? quick : "solid-angles");
+      take_turn(id, view, view.curve->incident.empty() ? quick : kSolidAnglesLane);
   if (!turn) return;
   std::map<RunId, RunUse> used;
   const auto count_late = [&](const View& of_run) {
@@ -57,11 +63,12 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
-             count_late, geometry_, open.question.known_version ^ arrays.version());
+             count_late, geometry_, open.question.known_version ^ arrays.version(), scan);
   if (!all) return;
   // A result that is published of the curve is stamped with these.
   std::optional<uint64_t> late_events;
   if (view.span.kind == Span::Kind::kRun) late_events = run_of(open, view).late_events();
+  if (scan.stack) late_events = open.runs->late_events();
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
   const auto shared = std::make_shared<Ingredients>(std::move(*all));
   answer_later(

@@ -67,6 +67,7 @@ void QueryEngine::tick() {
   ticking_ = env_.after(kTick, [this] { tick(); });
   sums_.sweep();
   shelf_.sweep();
+  scans_.sweep();
   tell_status();
   // Looking at a question again also keeps its sum alive while the instrument is idle.
   make_all_due();
@@ -225,6 +226,14 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     view.curve ? answer_with_curve(id, open) : answer_with_places(id, open);
     return std::nullopt;
   }
+  if (view.span.kind == Span::Kind::kScan) {
+    const std::optional<ScanSoFar> scan = sum_of_scan(open);
+    if (!scan) return std::nullopt;
+    Summed& summed = scan->sum->summed.value();
+    summed.changed = scan->version;
+    summed.extent.runs_to_come = scan->runs_to_come;
+    return paint(id, open, summed, scan->sum);
+  }
   if (view.span.kind == Span::Kind::kRun && !view.region) {
     if (!view.mask && !open.runs->count_late_events()) return std::nullopt;
     const Summed* summed = sum_of_run(view, *open.runs);
@@ -265,13 +274,16 @@ bool QueryEngine::add_rates(Open& open, Json& described) {
   return masked.has_value();
 }
 
-std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed) {
+std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed,
+                                         const ScanSum* scan) {
   const View& view = *open.question.view;
   const Extent& extent = summed.extent;
-  if (view.mask) return mask_of(open.question, summed);
-  const std::optional<PartlyMasked> partly = find_partly_masked(open, view, summed);
+  if (view.mask) return mask_of(open.question, summed, scan);
+  const std::optional<PartlyMasked> partly =
+      scan != nullptr ? &scan->masked : find_partly_masked(open, view, summed);
   std::optional<TzeroNotes::Notes> notes;
-  if (!partly || !find_notes(open, summed, notes)) return std::nullopt;
+  if (scan != nullptr) notes = scan->notes;
+  if (!partly || (!notes && !find_notes(open, summed, notes))) return std::nullopt;
   const std::optional<uint64_t> late_events = open.runs->late_events();
   std::optional<SensorDoubts> doubts;
   if (const KnownDoubts& known = open.runs->doubts(); known.are_all_for(summed))
@@ -370,7 +382,15 @@ bool QueryEngine::may_await_log(const Open& open) const {
   return log_works || env_.now() - open.asked_at < kRootPatience;
 }
 
-std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summed& summed) {
+std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summed& summed,
+                                           const ScanSum* scan) {
+  const auto tell = [this](const Masked& masked, uint64_t version) {
+    const Json header{{"seq", follower_.frame_state().number()},
+                      {"masked", describe(masked.throughout)},
+                      {"partly_masked", describe(masked.partly)}};
+    return Answer{.body = encode_picture(header), .version = version};
+  };
+  if (scan != nullptr) return tell(scan->masked, summed.changed);
   const Extent& extent = summed.extent;
   const Settings* only = &binnings_.newest();
   Settings own{.version = summed.spec.id};
@@ -388,12 +408,9 @@ std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summe
                         past->partly.empty() ? 0 : extent.exposure.mask})
           : version_of({only->version, only->version});
   if (version == question.known_version) return std::nullopt;
-  const Masked masked =
-      past != nullptr ? binnings_.while_counting(*past, extent.exposure) : masked_under({only});
-  const Json header{{"seq", follower_.frame_state().number()},
-                    {"masked", describe(masked.throughout)},
-                    {"partly_masked", describe(masked.partly)}};
-  return Answer{.body = encode_picture(header), .version = version};
+  return tell(
+      past != nullptr ? binnings_.while_counting(*past, extent.exposure) : masked_under({only}),
+      version);
 }
 
 Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t version) {

@@ -13,6 +13,7 @@
 #include "serve/pictures/sums.hpp"
 #include "serve/queries/result_shelf.hpp"
 #include "serve/queries/run_query.hpp"
+#include "serve/queries/scan_sums.hpp"
 #include "serve/queries/turns.hpp"
 #include "serve/queries/tzero_notes.hpp"
 
@@ -59,6 +60,14 @@ class QueryEngine {
     Pending formatting;
   };
 
+  struct ScanSoFar {
+    ScanSum* sum = nullptr;
+    uint32_t runs_to_come = 0;
+    uint64_t version = 0;
+  };
+  /// Only this lane uses the acceptances that are kept.
+  static constexpr const char* kSolidAnglesLane = "solid-angles";
+
   void on_applied(const Commit& commit, const CommitBody& body);
   void tick();
   void tell_status();
@@ -73,14 +82,17 @@ class QueryEngine {
   bool awaits_ordered_runs(Open& open);
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
-  std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
+  /// A `scan` knows its sum's masks and notes.
+  std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed,
+                              const ScanSum* scan = nullptr);
   std::optional<PartlyMasked> find_partly_masked(const Open& open, const View& view,
                                                  const Summed& summed);
   /// Returns false if the question has to wait. `notes` stays empty if they are not known.
   bool find_notes(const Open& open, const Summed& summed, std::optional<TzeroNotes::Notes>& notes);
   /// Whether a download should go on waiting for what the log says of its settings.
   bool may_await_log(const Open& open) const;
-  std::optional<Answer> mask_of(const Question& question, const Summed& summed);
+  std::optional<Answer> mask_of(const Question& question, const Summed& summed,
+                                const ScanSum* scan);
   /// Returns false if the question has to wait.
   bool add_rates(Open& open, Json& described);
   /// These two go on from `cells_`' tiles, in the background.
@@ -98,6 +110,11 @@ class QueryEngine {
   /// `make` runs in the background, and whatever it throws is a refusal.
   void answer_later(QuestionId id, Open& open, uint64_t version, const Turn& turn,
                     std::function<Answer()> make);
+  // These four are in scan_answers.cpp.
+  std::optional<ScanSoFar> sum_of_scan(Open& open);
+  void add_bins(Open& open, const std::vector<ScanRun>& runs, ScanSum& sum);
+  void add_to_stack(Open& open, const std::vector<ScanRun>& runs, ScanSum& sum);
+  void let_go_of(Open& open, RunId run);
   // These two are in result_answers.cpp.
   std::optional<Answer> answer_with_results(QuestionId id, Open& open);
   std::optional<PublishedArray> array_for(Open& open, const ArrayChoice& choice);
@@ -116,6 +133,7 @@ class QueryEngine {
   PastGeometry geometry_;
   TzeroNotes tzero_notes_;
   ResultShelf shelf_;
+  ScanSums scans_{env_};
   /// Null until a curve is asked for. Only the lane for solid angles changes it.
   std::shared_ptr<Acceptances> acceptances_;
   Instant curved_at_;

@@ -12,6 +12,14 @@
 
 namespace halvard::gateway {
 
+struct ScanRun {
+  RunId id = kNoRun;
+  /// It changes if the run's sum does, as when it is reduced again.
+  uint64_t mark = 0;
+
+  bool operator==(const ScanRun&) const = default;
+};
+
 /// Finds the runs that one question is about. Its methods give nothing while it waits for the log,
 /// and are called again after the runs' `on_news`. They may throw a `Refusal`.
 class RunQuery {
@@ -56,6 +64,11 @@ class RunQuery {
   const Shortfalls& shortfalls() const { return shortfalls_; }
   /// The run, or the page of runs, that the question asks for.
   std::optional<Json> describe();
+  /// The finished runs of the view's scan that its scope sees, oldest first. `late_events`,
+  /// `doubts` and `shortfalls` are then of all those. It lasts until the next call.
+  const std::vector<ScanRun>* runs_of_scan();
+  Instant scan_listed_at() const { return scan_.value().began; }
+  void forget_scan() { scan_.reset(); }
 
  private:
   struct CataloguedNews {
@@ -63,6 +76,20 @@ class RunQuery {
     Shortfall shortfall;
   };
 
+  struct Listing {
+    std::pair<Offset, size_t> state;
+    Instant began;
+    std::vector<RunId> unread;
+    std::vector<ScanRun> runs;
+    KnownDoubts doubts;
+    Shortfalls shortfalls;
+  };
+
+  // These three are in scan_runs.cpp. The first two return whether the wait is over.
+  bool index_scans();
+  bool list_next_of_scan(Listing& listing);
+  /// It changes when a run finishes, or has news.
+  std::pair<Offset, size_t> state_of_runs() const;
   RunId named_run() const;
   const RunSummary* find_summary();
   Duration patience() const;
@@ -108,6 +135,9 @@ class RunQuery {
   /// `search_` holds only one run at a time.
   std::map<RunId, CataloguedNews> catalogued_news_;
   Shortfalls shortfalls_;
+  /// The last whole one, and one that is being made.
+  std::optional<Listing> scan_;
+  std::optional<Listing> listing_;
 
   /// The page so far, and the next run for it.
   Json listed_ = Json::array();

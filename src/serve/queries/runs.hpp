@@ -34,6 +34,15 @@ class Runs {
   friend class RunGate;
   friend class RunQuery;
 
+  /// The field `scan` of each run that has one, up to `through`. Those from `top` down to just
+  /// above `next` are in too.
+  struct ScanIndex {
+    std::map<RunId, RunField> fields;
+    RunId through = kNoRun;
+    RunId next = kNoRun;
+    RunId top = kNoRun;
+  };
+
   /// A summary that needs no reading of the catalogue, or null.
   const RunSummary* at_hand(RunId run) const;
   bool has_begun(const RunSummary& run) const;
@@ -53,6 +62,7 @@ class Runs {
   std::map<RunId, RunSummary> just_retired_;
   /// Of some finished runs, without whether they are open, which can change.
   std::map<RunId, RunOwner> owners_;
+  ScanIndex scans_;
   /// Whether the catalogue has been read as far as every run that is not at hand.
   bool in_step_ = false;
   std::shared_ptr<void> starting_;

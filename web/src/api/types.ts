@@ -381,6 +381,9 @@ export interface Extent {
   last_era: number | null;
   part?: Part;
   complete: boolean;
+  /** A scan's, and how many more the gateway has yet to add. */
+  runs?: number[];
+  runs_to_come?: number;
 }
 
 export interface MaskHeader {

@@ -54,27 +54,39 @@ const UNITS: Record<Goal, string> = {
   relative_error: "Relative error",
 };
 
-export function StartDialog({ session, queue, onClose }: StartProps) {
-  // The menu must not change under the viewer's choice.
-  const [regions] = useState(
-    session.state.value?.histograms.filter((one) => one.region_pixels > 0) ?? [],
-  );
-  const goals: Option<{ goal?: Goal; monitor?: string; histogram?: string; result?: string }>[] = [
+interface Until {
+  goal?: Goal;
+  monitor?: string;
+  histogram?: string;
+  /** It is empty, since the viewer types the name. */
+  result?: string;
+}
+
+function goalsFor(monitors: string[], regions: { name: string }[]): Option<Until>[] {
+  return [
     [{}, "I stop it"],
     [{ goal: "seconds" }, "a time"],
     [{ goal: "charge_uah" }, "a proton charge"],
     [{ goal: "counts" }, "a number of detector counts"],
-    ...session.description.monitors.map((monitor): (typeof goals)[number] => [
+    ...monitors.map((monitor): Option<Until> => [
       { goal: "counts", monitor },
       `a number of counts in ${monitor}`,
     ]),
     [{ goal: "relative_error" }, "a relative error of the detector counts"],
-    ...regions.flatMap(({ name }): typeof goals => [
+    ...regions.flatMap(({ name }): Option<Until>[] => [
       [{ goal: "counts", histogram: name }, `a number of counts in ${name}`],
       [{ goal: "relative_error", histogram: name }, `a relative error in ${name}`],
     ]),
     [{ goal: "relative_error", result: "" }, "a published result is precise enough"],
   ];
+}
+
+export function StartDialog({ session, queue, onClose }: StartProps) {
+  // The menu must not change under the viewer's choice.
+  const [regions] = useState(
+    session.state.value?.histograms.filter((one) => one.region_pixels > 0) ?? [],
+  );
+  const goals = goalsFor(session.description.monitors, regions);
   const [gate, setGate] = useState("");
   const [chosen, setChosen] = useState(0);
   const { goal, ...counted } = goals[chosen]?.[0] ?? {};

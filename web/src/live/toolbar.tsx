@@ -18,6 +18,7 @@ function sumOptions(sum: string): Option<string>[] {
   if (kind === "since") options.push([sum, "Since my clear"]);
   if (kind === "run" && detail) options.push([sum, `Run ${detail}`]);
   if (kind === "pulses") options.push([sum, `Pulses ${detail}`]);
+  if (kind === "scan") options.push([sum, `Scan ${sum.slice("scan:".length)}`]);
   return options;
 }
 
@@ -84,7 +85,7 @@ export function Toolbar({ session }: { session: Session }) {
       >
         Clear my view
       </button>
-      {sum.startsWith("run") && (hasLate || route.value.part) && (
+      {(sum.startsWith("scan") || (sum.startsWith("run") && (hasLate || route.value.part))) && (
         <Switch<Route["part"]>
           label="Events"
           options={[

@@ -50,7 +50,8 @@ export function meansOf(curve: Reduced): Means {
 }
 
 /** That of its means. */
-export function unitOf({ unit, is_sum, recipe: { per = "charge" } }: Reduced): string {
+export function unitOf({ unit, is_sum, recipe: { per = "charge", coverage } }: Reduced): string {
+  if (is_sum && coverage) return "sr × monitor counts per bin";
   if (is_sum) return `${countsUnit(String(per))} per bin`;
   return unit.replace("uAh", "µAh").replaceAll("angstrom", "Å") || "ratio";
 }

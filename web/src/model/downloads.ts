@@ -62,7 +62,8 @@ function pathOf(instrument: string, kind: string, histogram: string, options: ob
       query.set(key, String(value));
   }
   const path = `${instrumentPath(instrument)}/${kind}/${encodeURIComponent(histogram)}`;
-  return `${path}?${query.toString()}`;
+  // The gateway takes a plus sign for itself, and not for a space.
+  return `${path}?${query.toString().replaceAll("+", "%20")}`;
 }
 
 function saveViews(instrument: string, view: View, how: Saving, path: (view: View) => string) {

@@ -35,7 +35,9 @@ export function fileWords(extent: Extent): string {
   ].join("");
 }
 
-function runsOf({ run, first_run, last_run }: Extent): string[] {
+function runsOf({ run, first_run, last_run, runs, runs_to_come }: Extent): string[] {
+  if (runs && runs_to_come) return [`${runs.length} of ${runs.length + runs_to_come} runs so far`];
+  if (runs && runs.length > 1) return [`${runs.length} runs from ${first_run} to ${last_run}`];
   if (run !== null) return [`Run ${run}`];
   if (first_run === null) return [];
   return [first_run === last_run ? `Partly in run ${first_run}` : `Runs ${first_run}–${last_run}`];

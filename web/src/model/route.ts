@@ -24,7 +24,7 @@ const region = z.object({
 const fields = {
   instrument: z.string(),
   tab: z.enum(["overview", "live", "runs", "orders", "setup", "health"]),
-  sum: z.string().check(z.regex(/^(window|run|(last|run|since):\d+|pulses:\d+-\d+)$/)),
+  sum: z.string().check(z.regex(/^(window|run|(last|run|since):\d+|pulses:\d+-\d+|scan:.+)$/s)),
   /** That of the pulses in `sum`. */
   era: whole,
   /** Which of a run's events are shown, in place of those that came on time. */

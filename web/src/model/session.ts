@@ -222,7 +222,7 @@ export class Session {
     return {
       histogram,
       sum: this.sum.value,
-      part: this.sum.value.startsWith("run") ? route.value.part : undefined,
+      part: /^(run|scan)/.test(this.sum.value) ? route.value.part : undefined,
       era: route.value.era,
       binning: this.earlierBinning(histogram)?.id,
     };

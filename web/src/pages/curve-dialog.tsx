@@ -72,6 +72,7 @@ const SECTIONS: [title: string, rows: Key[][]][] = [
       [
         ["density", "Per bin width", "flag"],
         ["ki_over_kf", "Times ki / kf", "flag"],
+        ["coverage", "Coverage", "flag"],
       ],
     ],
   ],

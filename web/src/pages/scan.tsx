@@ -2,7 +2,7 @@ import { useLayoutEffect, useState } from "preact/hooks";
 import type { Description, Run } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
-import { adjust, route } from "../model/route";
+import { addressOf, adjust, route } from "../model/route";
 import { scansOf } from "../model/run-search";
 import {
   positionsOf,
@@ -183,6 +183,10 @@ function pointsOf(runs: ScanPoint[], height: ReturnType<typeof heightOf>, positi
     .sort((a, b) => a.x - b.x);
 }
 
+function addressOfSum(scan: string): string {
+  return addressOf({ ...route.value, tab: "live", sum: `scan:${scan}`, run: undefined });
+}
+
 /** The counts of a scan's runs against a motor, or against any other sensor or field. */
 export function ScanPanel({ session, scan }: { session: Session; scan: string }) {
   const { description } = session;
@@ -217,6 +221,7 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
       />
       <SignalMenu signals={signals} chosen={chosen} />
       {!chosen && <PerSwitch perCharge={perCharge} />}
+      <a href={addressOfSum(scan)}>Show its sum</a>
       <span class="downloads">
         <button disabled={saving} onClick={save}>
           CSV

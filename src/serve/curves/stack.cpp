@@ -1,0 +1,60 @@
+#include "serve/curves/stack.hpp"
+
+#include "serve/curves/gather.hpp"
+#include "serve/curves/notes.hpp"
+#include "serve/curves/rates.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr size_t kMaxStackedNotes = 8;
+
+/// What a scan is expected to change from run to run.
+bool is_scanned(const std::string& part) {
+  return part == "goniometer" || part.starts_with("position/");
+}
+
+void add_counts(const Instrument& first, const Counted& more, Counted& all) {
+  all.extent.add_run(more.extent);
+  std::ranges::transform(all.counts, more.counts, all.counts.begin(), std::plus());
+  std::set<std::string> unlike = unlike_parts(first, all.spec, all.parts, more.parts);
+  std::erase_if(unlike, is_scanned);
+  all.changed.merge(unlike);
+}
+
+}  // namespace
+
+void Stack::add(const Instrument& first, Ingredients& run, const FindAcceptance& find_acceptance,
+                PixelNotes& pixel_notes) {
+  finish_gathering(first, run);
+  check_size(first, run);
+  const Measurement& one = run.sample.front();
+  const Counted& own = one.detectors;
+  if (cells.empty()) {
+    cells.resize(own.counts.size());
+    detectors = {.spec = own.spec,
+                 .tile = own.tile,
+                 .counts = std::vector<uint64_t>(cells.size()),
+                 .monitor = own.monitor,
+                 .mask = own.mask,
+                 .parts = own.parts};
+    spectrum = one.flux;
+    // Notes on its shape are of all the runs.
+    if (spectrum) spectrum->extent.run = kNoRun;
+  }
+  add_counts(first, own, detectors);
+  std::vector<std::string> its_notes;
+  if (own.is_blank) {
+    its_notes = {fmt::format("Run {} had no beam, and adds nothing.", own.extent.run)};
+  } else {
+    Inputs inputs;
+    Rates(first, run.sample, {}, inputs, find_acceptance).add_to(cells);
+    its_notes = notes_on(first, run, find_acceptance, pixel_notes);
+  }
+  for (std::string& note : its_notes) {
+    if (std::ranges::count(notes, note) > 0) continue;
+    notes.size() < kMaxStackedNotes ? notes.push_back(std::move(note)) : void(++more_notes);
+  }
+}
+
+}  // namespace halvard::gateway
