@@ -60,7 +60,8 @@ class Floor:
 
     def start(self, who):
         secret = who is not self.ann
-        more = {"title": "SECRET", "fields": {"proposal": 99, "sample": "SECRET"}} if secret else {}
+        fields = {"proposal": 99, "sample": "SECRET", "scan": "theirs"}
+        more = {"title": "SECRET", "fields": fields} if secret else {}
         if self.is_secret and not secret:
             self.play()  # A run has the readings that are in force at its start.
         run = who.start_run(at=self.pulse, **more)
@@ -115,6 +116,9 @@ def probes(floor, own, other):
     mark = next(one["mark"] for one in floor.cluster.frames() if one["run"] == run)
     logs = f"logs?era=0&first_pulse={other.first_pulse}&last_pulse={other.first_pulse + 11}"
     sums = "window", "last:60", "run", f"run:{run}", f"pulses:{pulses}", f"since:{own.first_pulse}"
+    known = re.findall(r'(?:word|text) == "(\w+)"', (SERVE / "api/view.cpp").read_text())
+    # A scan is no run's, so `check_scans` has it. The last two are normalisations.
+    assert set(known) == {one.split(":")[0] for one in sums} | {"scan", "charge", "monitor"}
     kinds = "", "&format=csv", "&mask=true", "&places=true", "&stale=true"
     recipes = [f"{key}={run}" for key in ("also", "background", "reference")]
     recipes += [f"reference={own.id}&reference_background={run}", f"factor=SECRET&factor_run={run}"]
@@ -155,6 +159,19 @@ def probes(floor, own, other):
     return refused, answered
 
 
+def check_scans(floor, gateway):
+    """Another proposal's scan is like one that nobody has made, also once staff have summed it."""
+    kinds = "", "&format=csv", "&mask=true", "&stale=true", "&part=all"
+    for path in [f"histograms/tof?sum=scan:NAME{kind}" for kind in kinds] + [
+        "curves/tof?sum=scan:NAME"
+    ]:
+        theirs, nobodys = (path.replace("NAME", name) for name in ("theirs", "nobodys"))
+        assert floor.ask(floor.staff, theirs, gateway=gateway)[0] == 200, path
+        status, body = floor.ask(floor.ann, nobodys, gateway=gateway)
+        expected = status, body.replace(b"nobodys", b"theirs")
+        assert (status, floor.ask(floor.ann, theirs, gateway=gateway)) == (404, expected), path
+
+
 def check_every_route(floor, own, other):
     refused, answered = probes(floor, own, other)
     source = (SERVE / "gateway/gateway.cpp").read_text()
@@ -171,6 +188,8 @@ def check_every_route(floor, own, other):
         for probe in (one for some in answered.values() for one in some):
             status, body = floor.ask(floor.ann, probe, gateway=gateway)
             assert (status, SECRETS.search(body)) == (200, None), (probe, body)
+        if other.state == "finished":
+            check_scans(floor, gateway)
     for route in "runs", "frames", "orders":
         assert SECRETS.search(floor.ask(floor.staff, answered[route][0])[1]), route
 
@@ -220,6 +239,32 @@ def test_a_visitor_has_all_of_its_own_runs(floor, tmp_path):
     assert orders[4][0] == "set_histogram"
     listed = floor.cluster.run("run", "list", "x", "--json", "--cluster", ann.file).stdout
     assert {one["fields"]["proposal"] for one in json.loads(listed)["runs"]} == {"1234"}
+
+
+def test_a_scan_whose_name_two_proposals_use_sums_only_ones_own_runs(floor):
+    runs = {floor.ann: [], floor.bob: []}
+    for who, proposal in (floor.ann, 1234), (floor.bob, 99), (floor.ann, 1234):
+        floor.play()
+        run = who.start_run(at=floor.pulse, fields={"proposal": proposal, "scan": "rock"})
+        floor.play(secret=who is floor.bob)
+        runs[who].append(floor.stop(run).id)
+    for who, counts in (floor.staff, 11_844), (floor.ann, 120), (floor.bob, 11_724):
+        assert who.histogram("tof", scan="rock").counts.sum() == counts
+    own = floor.ann.curve("tof", run=runs[floor.ann][0]).values
+    assert floor.ann.curve("tof", scan="rock").values == pytest.approx(own)
+    (other,) = runs[floor.bob]
+    for key in "also", "background", "reference":
+        assert floor.ask(floor.ann, f"curves/tof?sum=scan:rock&{key}={other}")[0] == 403, key
+
+    async def watch():
+        views = [{"histogram": "tof", "sum": "scan:rock"}]
+        for who, seen in (floor.staff, 3), (floor.ann, 2):
+            async with viewer(floor.cluster, views, token=who.token) as socket:
+                (picture,) = await take(socket, "picture")
+                assert len(picture["runs"]) + picture["runs_to_come"] == seen
+        assert other not in picture["runs"]
+
+    asyncio.run(watch())
 
 
 def test_between_runs_the_sensors_are_for_whoever_had_the_last_run_and_counts_for_nobody(floor):
