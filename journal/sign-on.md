@@ -43,4 +43,17 @@ It may be forged, or new. A 401 makes the page forget its token, so it must be c
 - Each user's commands were read on a thread of their own, which was kept for good. That was bounded only by the list of tokens, so those who sign on share four.
 - The page kept its WebSockets on the token that they began with. Both would have ended together at its expiry, so they now take a renewed one in turn.
 
+## What it costs viewers
+
+`crowd_main small 150 30` watched a run at 1 M events/s: at 86638c3c with the operator's token, and here with one signed token. The machine was busy with builds, so each pair ran at once, on the same ten cores.
+
+| pair | close to viewer, p50 in ms: before, signed | p99 | both gateways' cores |
+| --- | --- | --- | --- |
+| 1 | 7.0, 6.4 | 132, 155 | 0.50, 0.51 |
+| 2 | 11.2, 8.2 | 30, 21 | 0.56, 0.58 |
+| 3 | 12.4, 9.2 | 53, 48 | 0.58, 0.58 |
+
+The gateways' work rose by at most 3%. The p99s' ratios are 1.17, 0.72 and 0.89, which is mostly the machine's noise, so the aim of 1.1 is likely met but not shown.
+A first try took turns, for 10 s each, and gave p99s of 26, 20 and 18 ms before, and 64, 15 and 26 ms signed. Its run was too young for some of the sums, which a visitor is refused, so the two crowds were not alike.
+
 **Tests.** `tests/e2e/test_sign_on.py` signs its tokens with PyJWT, and `web/tests/sign-on.test.ts` has a provider that insists on PKCE. Both providers are the tests' own: no real one has been tried.
