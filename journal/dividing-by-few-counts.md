@@ -93,7 +93,11 @@ the draws below it. Those just above it are raised to make up for that, which en
 | draws with a value | 0 | 0.3% | 3% | 14% | 40% | 67% | 96% | 99.9% |
 | their bias | | −40% | −27% | −11% | −0.6% | +2.0% | +2.3% | +0.6% |
 
-What is left is in the draws that were lucky by two errors or more, and those look just like honest draws of a stronger reference. A lone plain reference with a mean of 3 has a value in 59% of draws, 18% low with a larger error. From 5 on it is within 4%.
+What is left is in the draws that were lucky by two errors or more, and those look just like honest draws of a stronger reference. A lone plain reference with a mean of 3 has a value in 59% of draws, 16% low with an error of over twice that. From 5 on it is within 3%.
+
+**A monitor.** A rate by a monitor with 1 count a slice was 58% low (worked out by hand), and goes by the same rule. Cells of one slice share that count, so the neighbours are taken along the slices' axis, and a curve without one is a lone cell.
+With 1 to 3 counts a slice, 3 in 100,000 slices or fewer keep a value. With 5, 7 and 10 it is 1%, 42% and 98%, and their bias is −2.3%, −0.4% and 0.0%.
+A transmission whose monitors have only 16 and 20 counts in all is unbiased to a tenth of its spread, but its stated error is 16% too small. With twice those counts it is 10%.
 
 **A transmission.** A cell has no value if it takes its pools so unevenly that a threefold step within them could put it off by 3%. That is scaled down for pools under 15% wide, to nothing at 3%.
 My first limit, only pools over a quarter wide, left a cell beside such a step 22% low at 1 count a bin. The next weighed each pool by its measured transmission, and so chose the cells whose whole pools had come out high: they were 9 to 13% low,

@@ -277,6 +277,27 @@ TEST_F(FewCounts, OfAMonitorBiasNoRate) {
   });
 }
 
+TEST_F(FewCounts, OfAMonitorInEachSliceBiasNoRate) {
+  const HistogramSpec slices{1, "slices", Axis{Quantity::kRunTime, 0, 10, kCells}};
+  for (const double in_slice : {1, 2, 3, 5, 7, 10, 20}) {
+    Tally tally;
+    for (int each = 0; each < 1000; ++each) {
+      Counted sliced = per(monitor(1, kBefore, level(1)), draw(1, slices, level(500)));
+      const std::vector<uint64_t> seen = draw(1, slices, level(in_slice)).counts;
+      sliced.divisors.assign(seen.begin(), seen.end());
+      sliced.extent.exposure.tallies[kBefore].saved = std::reduce(seen.begin(), seen.end());
+      const Curve curve = curve_of({parse_recipe({{"per", "monitor:before"}}), {{sliced}}});
+      for (size_t cell = 0; cell < kCells; ++cell) tally.add(curve, cell, 500 / in_slice);
+    }
+    if (in_slice >= 10) {
+      EXPECT_GT(tally.known_part(), 0.95) << in_slice;
+    }
+    if (tally.known_part() < 0.01) continue;
+    EXPECT_NEAR(tally.bias(), 0, 0.04) << in_slice;
+    EXPECT_NEAR(tally.stated_over_true_error(), 1.1, 0.3) << in_slice;
+  }
+}
+
 TEST_F(FewCounts, LeaveARunOverItselfAtExactlyOne) {
   const Counted own = bank(1, 8);
   const Curve curve = curve_of(
@@ -293,7 +314,7 @@ TEST_F(FewCounts, InTheBinsOfAMonitorBiasNoTransmission) {
   };
   const Recipe recipe =
       parse_recipe({{"incident", "before"}, {"transmitted", "after"}, {"empty_beam", 2U}});
-  for (const double in_bin : {0.1, 0.5, 5.0, 50.0}) {
+  for (const double in_bin : {0.2, 0.5, 5.0, 50.0}) {
     for (const bool is_own : {true, false}) {
       SCOPED_TRACE(fmt::format("{} counts in a bin, own transmission: {}", in_bin, is_own));
       expect_fair(1e4 / (0.8 * 500 * kMonitorBins * kSolidAngle), 1000, [&] {

@@ -319,8 +319,6 @@ struct Progress {
   SourceProgress& of(const SourceSpec& source);
   /// The first pulse that the source keeps open for events.
   Pulse open_of(const SourceSpec& source) const;
-  /// Whether any numbered pulse still takes events.
-  bool has_open_pulses() const { return std::min(open.detectors, open.monitors) < next_pulse; }
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, unused, run, sensors, anchors, open, named,

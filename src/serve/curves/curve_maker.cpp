@@ -245,13 +245,15 @@ class CurveMaker {
                                         [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
     std::vector<std::string> notes = notes_on(first_, all_, find_acceptance_, pixel_notes);
-    if (weak_cells_ > 0) notes.push_back(note_on_weak(weak_cells_));
+    size_t by_monitor = 0;
     size_t in_wide = 0;
     for (const Rates* term : {&sample_, &background_, &reference_, &reference_background_}) {
       if (term->sharp_edges().cells > 0) notes.push_back(note_on(term->sharp_edges()));
       if (term->hidden_edges().cells > 0) notes.push_back(note_on_hidden(term->hidden_edges()));
       in_wide = std::max(in_wide, term->cells_in_wide());
+      by_monitor = std::max(by_monitor, term->weak_cells());
     }
+    if (weak_cells_ + by_monitor > 0) notes.push_back(note_on_weak(weak_cells_ + by_monitor));
     if (in_wide > 0) notes.push_back(note_on_wide(in_wide));
     curve_.origin.update({{"recipe", Json::parse(recipe_.text)}, {"notes", notes}});
   }

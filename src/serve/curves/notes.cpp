@@ -224,7 +224,7 @@ std::vector<std::string> notes_on(const Instrument& first, const Ingredients& al
 
 std::string note_on_weak(size_t cells) {
   return fmt::format(
-      "What some cells ({}) are divided by, less its background, has too few counts for a ratio "
+      "What some cells ({}) are divided by, less any background, has too few counts for a ratio "
       "without bias, so they have no value. Ask for fewer columns or rows, or count for longer.",
       cells);
 }

@@ -229,6 +229,10 @@ size_t Inputs::of_exposures(const Counted& counted) {
   return take("exposure " + events_of(counted), counted);
 }
 
+size_t Inputs::of_choices(const Counted& counted) {
+  return take("doubt of choice " + events_of(counted), counted);
+}
+
 size_t Inputs::of_divisors(const Counted& counted) {
   return take(fmt::format("monitor {} {}", counted.monitor.value(), counted.monitor_total()),
               counted);
@@ -266,6 +270,10 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     }
     run.slopes = run.acceptance->slopes_of(spectrum);
   }
+  // A part of a whole has no bias, and a scan keeps no monitor's counts by cell.
+  const auto is_exempt = [](const Run& run) { return run.is_in_divisor || run.stack != nullptr; };
+  if (std::ranges::none_of(runs_, is_exempt)) choices_ = choose_by_monitor(term);
+  if (!choices_.empty()) choices_input_ = inputs.of_choices(term.front().detectors);
 }
 
 Uncertain Rates::Run::counts_in(size_t cell) const {
@@ -386,7 +394,16 @@ Uncertain Rates::at(uint32_t row, uint32_t column) {
   }
   if (!sharp.tell(sharp_edges_, counts.value, exposure.value))
     hidden.tell(hidden_edges_, counts.value, exposure.value);
-  return runs_.empty() ? counts : inputs_.quotient(std::move(counts), exposure);
+  if (runs_.empty()) return counts;
+  Uncertain rate = inputs_.quotient(std::move(counts), exposure);
+  if (choices_.empty() || std::isnan(rate.value)) return rate;
+  const size_t cell =
+      (size_t{row} * runs_.front().detectors->tile.columns + column) % choices_.size();
+  const auto [factor, error] = choices_[cell];
+  if (std::isnan(factor)) ++weak_cells_;
+  rate.scale(factor);
+  if (error > 0) rate.terms.push_back({choices_input_ + cell, rate.value * error / factor});
+  return rate;
 }
 
 void Rates::add_to(std::span<StackedCell> cells) const {

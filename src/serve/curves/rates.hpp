@@ -5,6 +5,7 @@
 #include "serve/curves/stack.hpp"
 #include "serve/curves/transmission.hpp"
 #include "serve/curves/uncertain.hpp"
+#include "serve/curves/weak_divisors.hpp"
 
 namespace halvard::gateway {
 
@@ -21,6 +22,7 @@ class Inputs {
   size_t of_doubts(const Counted& counted);
   /// Of a scan, whose runs' monitors have been added up.
   size_t of_exposures(const Counted& counted);
+  size_t of_choices(const Counted& counted);
 
   double error_of(const Uncertain& value) const;
   /// Doubts are bounds, and bias nothing.
@@ -106,6 +108,8 @@ class Rates {
   const SharpEdges& hidden_edges() const { return hidden_edges_; }
   /// How many have no value, since they have only a part of a wide stretch.
   size_t cells_in_wide() const { return cells_in_wide_; }
+  /// How many have none, since their monitor has too few counts.
+  size_t weak_cells() const { return weak_cells_; }
 
  private:
   struct Run {
@@ -139,6 +143,9 @@ class Rates {
   SharpEdges sharp_edges_;
   SharpEdges hidden_edges_;
   size_t cells_in_wide_ = 0;
+  std::vector<Choice> choices_;
+  size_t choices_input_ = 0;
+  size_t weak_cells_ = 0;
 };
 
 }  // namespace halvard::gateway

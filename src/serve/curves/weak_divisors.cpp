@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "model/instrument/slicing.hpp"
+#include "serve/curves/rates.hpp"
+
 namespace halvard::gateway {
 namespace {
 
@@ -87,14 +90,47 @@ size_t drop_weak(std::span<const CellDivisor> line, std::span<double> values,
       ++dropped;
     } else if (beyond < 3) {
       // The draws that just missed the limit had larger quotients. Those just past it make up for
-      // them.
-      const double lost =
-          unshared * by_background(own, 1.75, 4.5) * std::exp(-2 * beyond) / own.strength;
+      // them. A background's noise blurs the limit, and so spreads that over more draws.
+      const double weight = own.of_background > 0
+                                ? by_background(own, 1.75, 4.5) * std::exp(-2 * beyond)
+                                : 4.25 * std::exp(-4.5 * beyond);
+      const double lost = unshared * weight / own.strength;
       values[cell] += lost;
       errors[cell] = std::hypot(errors[cell], lost);
     }
   }
   return dropped;
+}
+
+// Only cells of other slices have other counts of the monitor, so only those are neighbours.
+std::vector<Choice> choose_by_monitor(const Ingredients::Term& term) {
+  constexpr double kSurelyEnough = 100;
+  if (term.empty() || !term.front().detectors.monitor) return {};
+  const Counted& first = term.front().detectors;
+  std::vector<double> counts(first.divisors.size());
+  for (const Measurement& one : term) {
+    const std::vector<double>& own = one.detectors.divisors;
+    for (size_t cell = 0; cell < counts.size(); ++cell) counts[cell] += own[cell % own.size()];
+  }
+  if (std::ranges::none_of(counts, [](double one) { return one > 0 && one < kSurelyEnough; }))
+    return {};
+  const std::vector<Axis> axes = first.spec.axes();
+  const bool along_columns = is_of_pulse(axes.back());
+  const bool along_rows = first.tile.is_map && is_of_pulse(axes[axes.size() - 2]);
+  const bool by_column = along_rows && (!along_columns || first.tile.columns == 1);
+  const size_t step = by_column ? first.tile.columns : 1;
+  const size_t length = by_column ? first.tile.rows : (along_columns ? first.tile.columns : 1);
+  std::vector<Choice> choices(counts.size());
+  for (size_t number = 0; number < counts.size() / length; ++number) {
+    const size_t begin = by_column ? number : number * length;
+    std::vector<CellDivisor> line;
+    for (size_t at = 0; at < length; ++at) line.push_back({std::sqrt(counts[begin + at * step])});
+    std::vector<double> factors(length, 1);
+    std::vector<double> errors(length, 0);
+    drop_weak(line, factors, errors);
+    for (size_t at = 0; at < length; ++at) choices[begin + at * step] = {factors[at], errors[at]};
+  }
+  return choices;
 }
 
 }  // namespace halvard::gateway

@@ -7,9 +7,12 @@
 #include <span>
 #include <vector>
 
-#include "serve/curves/rates.hpp"
+#include "serve/curves/ingredients.hpp"
+#include "serve/curves/uncertain.hpp"
 
 namespace halvard::gateway {
+
+class Inputs;
 
 /// What one cell is divided by.
 struct CellDivisor {
@@ -29,5 +32,16 @@ struct CellDivisor {
 /// many.
 size_t drop_weak(std::span<const CellDivisor> line, std::span<double> values,
                  std::span<double> errors);
+
+/// What the choice of cells does to a quotient by a monitor's counts.
+struct Choice {
+  /// NaN if the cell has no value.
+  double factor = 1;
+  /// A further error, as a part of the quotient.
+  double error = 0;
+};
+
+/// By cell of the term's first run. It is empty if there is nothing to choose.
+std::vector<Choice> choose_by_monitor(const Ingredients::Term& term);
 
 }  // namespace halvard::gateway
