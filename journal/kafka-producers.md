@@ -35,7 +35,7 @@ Closing by that tally alone would add a second `disorder_ms` to every frame, so 
 while other producers have carried every partition far beyond them. It must be the producer's own progress on each of its partitions. Keeping that only in memory, with the partition's last pulse as a new bridge's guess,
 lost charges at seed 5, where timing stalled, a partition was hidden and the bridge crashed. It is in the cursor now, for up to 768 pairs.
 
-**How wide a hole is.** By the declared disorder, a missing message may be a second from its neighbours. That margin left nothing of a 4 s run that dropped 2 s, and would cost 120 pulses for each dropped message.
+**How wide a hole is.** This was [undone later](kafka-odd-producers.md#a-hole-is-as-wide-as-the-declared-disorder). By the declared disorder, a missing message may be a second from its neighbours. That margin left nothing of a 4 s run that dropped 2 s, and would cost 120 pulses for each dropped message.
 But `disorder_ms` is mostly linger, which does not change the order of ids. The gap now takes two periods more than the producer has been seen to step back. That is an estimate, so the rest of the margin is listed as presumed.
 
 **Thousands of holes.** A hidden partition of a producer without keys leaves a hole every few messages, and the cursor has 64 KiB. Joining holes would take their messages for repeats.
@@ -69,9 +69,25 @@ and the name's ids are then ignored. Out of step they look like endless restarts
 ## What it costs
 
 `tests/kafka/measure_bridge.py --rate 80 --seconds 4`, with numbered messages on 64 partitions, took 8.8 and 8.4 s of processor, against 8.3 and 8.2 s before. The machine was busy, and the runs were alternated.
-The check for shared names then hashed whole messages, and now hashes their ends. That has not been measured.
 
-The adapter did not shrink. It has about 8,500 lines, against 7,035 before this and the declared clocks.
+With the check for shared names hashing only messages' ends, on ten idle cores, alternated with 0.4.0:
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| seconds of processor | 8.3, 7.7 and 7.8 | 8.0, 7.9 and 7.8 |
+| MiB at the end | 869, 878 and 905 | 963, 991 and 1,041 |
+
+With `--silent`, one bank's producer says nothing from the run's 30th pulse until its end. Each was run once, and every event was saved, with no gap in that bank.
+
+| rate | silence | the bridge's MiB, half way and at the end | longest wait for a frame |
+| --- | --- | --- | --- |
+| 40 M events/s | 19.5 s | 469 and 489 | 149 ms |
+| 0.5 M events/s, on a busy machine | 589.5 s | 41 and 41 | 208 ms |
+
+Ten minutes at the full rate were not run, since the disk had no room for them. The first row's memory still rose by 1 MiB in its last 2 s.
+
+The adapter did not shrink. It has about 8,900 lines, against 7,035 before this and the declared clocks. A search for runs of four or more lines that repeat found only declarations, and one for unused names found one function.
+Reading the assembler, the roster, the pacer and the resumption showed no rule that could go without losing a case. The counting of producers (`roster`, `tally`, `namesakes` and `sealing`) has 1,300 lines.
 
 A run whose producers fall silent at its stop now waits for the timeout, and loses its last `disorder_ms`.
 
