@@ -7,12 +7,14 @@
 
 #include "model/shares/stripe_names.hpp"
 #include "runtime/new_links.hpp"
-#include "storage/archive/damage_check.hpp"
+#include "storage/archive/deleters.hpp"
+#include "storage/archive/disk_space.hpp"
 #include "storage/archive/empty_heir.hpp"
 #include "storage/archive/evener.hpp"
 #include "storage/archive/frames_feed.hpp"
 #include "storage/archive/repair.hpp"
 #include "storage/archive/served_store.hpp"
+#include "storage/archive/stream_names.hpp"
 #include "storage/archive/stripe_service.hpp"
 #include "storage/archive/usage.hpp"
 #include "storage/log/archiver_order.hpp"
@@ -26,34 +28,6 @@ namespace {
 constexpr Duration kTick = 1s;
 /// The streams are secured once a tick, in this many groups, so that the disk meets no burst.
 constexpr size_t kTurns = 10;
-constexpr size_t kMaxTicksKept = 600;
-/// More than a log node's reserve, so that on a shared disk the archive stops first.
-constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
-/// What has no events may take this much of that. It reaches below where a log node on the same
-/// disk stops taking events, or those would use it up, and the log could trim nothing.
-constexpr uint64_t kReserveBytes = uint64_t{1536} << 20;
-/// What a deletion writes besides a chunk: tables, marks and the list.
-constexpr uint64_t kDeletionExtraBytes = uint64_t{1} << 20;
-constexpr Duration kTrialInterval = 10s;
-/// The alarm comes when less than this part of the archive is free, or this little time is left.
-constexpr double kLowFraction = 0.2;
-constexpr double kLowSeconds = 120;
-/// A keeper takes entries back while this part is free, and so never raises that alarm by it.
-constexpr double kRoomyFraction = 0.25;
-
-bool is_within(const std::string& stream, const std::string& parent) {
-  return stream.starts_with(parent) &&
-         (stream.size() == parent.size() || stream[parent.size()] == '/');
-}
-
-bool has_events(const Instrument& instrument, const std::string& stream) {
-  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (is_within(stream, instrument.stream_of(source))) {
-      return instrument.sources[source].has_events();
-    }
-  }
-  return false;
-}
 
 /// With every stripe that any number of hosts could give a source.
 std::set<std::string> possible_streams(const log::Roster& roster) {
@@ -105,7 +79,6 @@ class Archiver : public Role {
         return found == instruments_.end() ? nullptr : &*found;
       });
     }
-    set_room(directory_->files->free_bytes(directory_->path));
     open_own_streams();
     stripes_.on_call = [this](const std::string& stripe) { open(stripe); };
     stripes_.is_written_off = [this](const std::string& stripe, Offset number) {
@@ -122,34 +95,15 @@ class Archiver : public Role {
     for (const Instrument& instrument : instruments_) note_streams_it_may_have_lost(instrument);
     ask_for_receipts();
     take_turn(0);
-    try_disk_later();
   }
 
   Report report() const override {
     Report report{.name = env_.address()};
-    const auto room = static_cast<double>(context_.room_bytes);
-    if (starved()) {
-      report.problems.emplace_back(
-          "The archive is full. The log keeps new events until it is full too, and then sources "
-          "are held back. Free space, or use `halvard archive delete`.");
-    } else if (context_.room_for(true) == Room::kNone && !takes_events()) {
-      report.problems.emplace_back(
-          "The archive has no room left, so other archivers take its share of new events. Free "
-          "space, or use `halvard archive delete`.");
-    } else if (context_.nearly_full || room < kLowSeconds * bytes_per_second_) {
-      report.problems.push_back(fmt::format(
-          "The archive is nearly full: {:.1f} GB left, filling at {:.1f} MB/s. Free space, or use "
-          "`halvard archive delete`.",
-          room / 1e9, bytes_per_second_ / 1e6));
-    }
     report.metrics = {
-        {"archive_used_bytes", static_cast<double>(directory_->bytes())},
-        {"archive_free_bytes", room},
-        {"archive_free_share_bytes", static_cast<double>(share_of_room())},
-        {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
         {"archive_handed_on_entries_total", static_cast<double>(evener_.handed_on_entries())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
+    space_.add_to(report);
     for (const auto& [instrument, bytes] : events_bytes())
       report.metrics["archive_events_bytes/" + instrument] = static_cast<double>(bytes);
     if (scrubber_.stalled()) {
@@ -163,10 +117,6 @@ class Archiver : public Role {
       report.problems.push_back(fmt::format(
           "It cannot open a new instrument's streams, and tries again: {}.", opening_fault_));
     }
-    if (damage_check_.has_notes()) {
-      report.problems.emplace_back(
-          "It is checking files that it shares with a log node, which found damage in them.");
-    }
     if (has_outdated_plan()) {
       report.problems.emplace_back(
           "The streams have other archivers now, and it has yet to look for copies that it lacks.");
@@ -178,34 +128,11 @@ class Archiver : public Role {
       report.problems.emplace_back(
           "Since it started, recent entries may have only one copy, until it has caught up.");
     }
-    for (const auto& [instrument, deleter] : deleters_) {
-      if (!deleter.checked()) {
-        report.problems.push_back(fmt::format(
-            "It has not found its deletions of {} in the log's history yet. After a restore it "
-            "waits for timing's next pulse, and the log keeps the events that they cover.",
-            instrument));
-      }
-      const std::string& failure = deleter.failure();
-      if (failure.empty()) continue;
-      report.problems.push_back(
-          fmt::format("Deleting events of {} fails, and is tried again: {}.", instrument, failure));
-    }
-    if (has_set_aside_) {
-      report.problems.push_back(fmt::format(
-          "It held entries of another history than the log's, as after a restore. They are in {}. "
-          "Move that away or delete it.",
-          directory_->set_aside().string()));
-    }
+    deleters_.add_to(report);
     return report;
   }
 
  private:
-  struct Listener {
-    DeletionsListener tell;
-    /// The list's digest when it was last told, whether that was checked, and of how many orders.
-    std::optional<std::tuple<uint64_t, bool, size_t>> told;
-  };
-
   const Instrument* instrument_of(const std::string& stream) const {
     const auto found = std::ranges::find_if(
         instruments_, [&](const Instrument& one) { return is_within(stream, one.name); });
@@ -263,12 +190,10 @@ class Archiver : public Role {
       return;
     Succession succession = succession_of(*instrument, name);
     if (!succession.rank_of(env_.address())) return;
-    if (options_.make_deletions_listener && name == instrument->catalogue_stream()) {
-      listeners_[instrument->name] = {options_.make_deletions_listener(env_, *log_, *instrument)};
-    }
+    if (name == instrument->catalogue_stream()) deleters_.start_telling(*instrument);
     keepers_.try_emplace(name, Stream{context_, name, *instrument, has_events(*instrument, name),
-                                      *directory_->streams.now().at(name), deleter_of(*instrument),
-                                      make_feed(*instrument, name),
+                                      *directory_->streams.now().at(name),
+                                      deleters_.of(*instrument), make_feed(*instrument, name),
                                       Partners(env_.address(), std::move(succession), env_.now())});
   }
 
@@ -279,38 +204,13 @@ class Archiver : public Role {
       stripes_.forget(stream.name);
       repair_.forget(stream.name);
       if (stream.name == stream.instrument.catalogue_stream())
-        listeners_.erase(stream.instrument.name);
+        deleters_.stop_telling(stream.instrument.name);
       return true;
     });
   }
 
-  Deleter& deleter_of(const Instrument& instrument) {
-    if (deleters_.contains(instrument.name)) return deleters_.at(instrument.name);
-    std::vector<std::string> with_events;
-    for (const auto& [name, files] : directory_->streams.now()) {
-      if (is_within(name, instrument.name) && has_events(instrument, name))
-        with_events.push_back(name);
-    }
-    const auto elsewhere = [this](const std::string& name) -> std::optional<log::Ranges> {
-      if (keepers_.contains(name)) return keepers_.at(name).elsewhere();
-      return log::Ranges{{Offset{}, Offset::max()}};
-    };
-    return deleters_
-        .try_emplace(instrument.name, env_, *log_, directory_, instrument, with_events, elsewhere)
-        .first->second;
-  }
-
-  /// With itself. Those that are retired take no new events.
-  uint64_t count_sharers() const {
-    const log::Roster& roster = options_.roster;
-    return 1 + std::ranges::count_if(roster.archivers, [&](const Address& other) {
-             return options_.shares_disk && other != env_.address() &&
-                    !roster.retired_archivers.contains(other) && options_.shares_disk(other);
-           });
-  }
-
   void follow_roster() {
-    sharers_ = count_sharers();
+    space_.follow_roster();
     const log::Roster& roster = options_.roster;
     close_streams([&](const StreamKeeper& keeper) {
       return !keeper.stream().feed->is_planned() && roster.keepers.contains(keeper.stream().name);
@@ -392,29 +292,9 @@ class Archiver : public Role {
     return bytes;
   }
 
-  bool starved() const {
-    return std::ranges::any_of(keepers_,
-                               [](const auto& keeper) { return keeper.second.starved(); });
-  }
-
-  bool takes_events() const {
-    return std::ranges::any_of(keepers_, [](const auto& keeper) {
-      return keeper.second.stream().has_events && keeper.second.stream().partners.on_duty();
-    });
-  }
-
   Offset shown_end(const std::string& stream) const {
     const auto keeper = keepers_.find(stream);
     return keeper == keepers_.end() ? Offset{} : keeper->second.check().shown_end();
-  }
-
-  /// As in `Holding`.
-  std::optional<uint64_t> deletions_to_share(const std::string& instrument) const {
-    for (const auto& [name, keeper] : keepers_) {
-      if (!keeper.check().done() && is_within(name, instrument)) return std::nullopt;
-    }
-    const Deleter& deleter = deleters_.at(instrument);
-    return deleter.checked() ? std::optional(deleter.digest()) : std::nullopt;
   }
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
@@ -430,18 +310,11 @@ class Archiver : public Role {
   }
 
   bool on_message(Link& link, const Message& message) {
-    const auto add = [this](const std::string& instrument, const std::vector<Deletion>& deletions) {
-      const auto deleter = deleters_.find(instrument);
-      if (deleter == deleters_.end()) return DeleteReply{.done = true};
-      context_.idleness.end();
-      deleter->second.add(deletions);
-      return deleter->second.progress();
-    };
     return dispatch(
         message, [this](Holding holding) { hear(std::move(holding)); },
-        [&](const KnownDeletions& known) { add(known.instrument, known.all); },
+        [&](const KnownDeletions& known) { deleters_.add(known.instrument, known.all); },
         [&](const UsageRequest& request) {
-          UsageReply reply{directory_->bytes(), share_of_room()};
+          UsageReply reply{directory_->bytes(), space_.share_of_room()};
           if (auto own = events_bytes().extract(request.instrument))
             reply.events_bytes = own.mapped();
           link.send(reply);
@@ -451,8 +324,8 @@ class Archiver : public Role {
           link.send(holdings_of(request));
         },
         [&](const DeleteRequest& order) {
-          DeleteReply reply = add(order.instrument, order.deletions);
-          reply.full = starved() || (context_.room_for(true) == Room::kNone && takes_events());
+          DeleteReply reply = deleters_.add(order.instrument, order.deletions);
+          reply.full = space_.is_full();
           for (const auto& [name, keeper] : keepers_) {
             if (is_within(name, order.instrument) && keeper.stream().partners.on_duty())
               reply.taken.push_back(name);
@@ -467,7 +340,7 @@ class Archiver : public Role {
     HoldingsReply reply;
     for (const auto& [name, keeper] : keepers_) {
       if (!is_within(name, instrument)) continue;
-      const Deleter& deleter = deleters_.at(instrument);
+      const Deleter& deleter = keeper.stream().deleter;
       Holding& holding = reply.holdings.emplace_back(keeper.holding());
       holding.written_off = deleter.deletions().written_off(name);
       if (keeper.check().done()) holding.deletions = deleter.digest();
@@ -498,7 +371,7 @@ class Archiver : public Role {
       stream.feed->learn_released(holding.released);
     }
     if (holding.deletions && holding.deletions != stream.deleter.digest()) {
-      owed_deletions_.emplace(holding.from, stream.instrument.name);
+      deleters_.note_other_list(holding.from, stream.instrument.name);
     }
     if (holding.wants_receipt && stream.partners.on_duty()) {
       const Holding receipt{.from = env_.address(), .stream = stream.name, .is_receipt = true};
@@ -528,9 +401,7 @@ class Archiver : public Role {
     context_.fill.used_bytes = 0;
     for (const auto& [name, keeper] : keepers_)
       context_.fill.used_bytes += keeper.stream().files.bytes();
-    std::map<std::string, std::optional<uint64_t>> digests;
-    for (const auto& [instrument, deleter] : deleters_)
-      digests[instrument] = deletions_to_share(instrument);
+    const auto digests = deleters_.digests_to_share();
     size_t place = 0;
     for (auto& [name, keeper] : keepers_) {
       const bool its_turn = place++ % kTurns == turn;
@@ -546,117 +417,17 @@ class Archiver : public Role {
   }
 
   void tick() {
-    const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
-    bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
-    move_horizon(env_.now());
     context_.idleness.tick();
-    if (!measuring_.waiting()) measure();
+    space_.tick(deleters_.busy());
     ask_for_receipts();
     close_streams(&StreamKeeper::is_over);
     // A write may have ended after its stream was closed.
     open_own_streams();
-    for (const auto& [archiver, instrument] : std::exchange(owed_deletions_, {})) {
-      if (!deletions_to_share(instrument)) continue;
-      port_->send(archiver,
-                  Packet::of(KnownDeletions{instrument, deleters_.at(instrument).deletions().all}));
-    }
-    for (auto& [instrument, listener] : listeners_) tell(instrument, listener);
+    deleters_.tick();
   }
 
-  /// After a restore, a stream is not checked until its source goes on, which may be never.
-  void tell(const std::string& instrument, Listener& listener) const {
-    const Deleter& deleter = deleters_.at(instrument);
-    const auto give = [&](const std::vector<Deletion>& orders) {
-      const std::tuple now(deleter.digest(), deleter.checked(), orders.size());
-      if (std::exchange(listener.told, now) != now) listener.tell(orders);
-    };
-    deletions_to_share(instrument) ? give(deleter.deletions().all) : give(deleter.proven());
-  }
-
-  /// The log is left its share of recent entries.
-  void move_horizon(Instant now) {
-    const uint64_t kept = options_.kept_in_log_bytes;
-    while (!ticks_.empty() && (context_.written_bytes - ticks_.front().second > kept ||
-                               ticks_.size() > kMaxTicksKept)) {
-      ticks_.pop_front();
-      context_.horizon = ticks_.empty() ? now : ticks_.front().first;
-    }
-    ticks_.emplace_back(now, context_.written_bytes);
-  }
-
-  std::string disk_fault() const { return trial_fault_.empty() ? repair_.fault() : trial_fault_; }
-
-  /// A trial that hangs holds the scrubber up, and so is noticed too.
-  void try_disk_later() {
-    trial_ = env_.after(kTrialInterval, [this] {
-      trial_ = attempt(
-          env_,
-          [directory = directory_, trim_heap = options_.trim_heap] {
-            if (trim_heap) trim_heap();
-            directory->ballast.try_write();
-          },
-          [this](const std::string& failure) {
-            trial_fault_ = is_disk_fault(failure) ? failure : "";
-            try_disk_later();
-          });
-    });
-  }
-
-  /// Enough to write the largest chunk again, which has passed the limit by one batch at most.
-  uint64_t ballast_bytes() const {
-    if (std::ranges::any_of(deleters_, [](const auto& one) { return one.second.busy(); })) return 0;
-    return std::min(directory_->bytes(), options_.chunk_limits.bytes * 3 / 2) + kDeletionExtraBytes;
-  }
-
-  /// It runs behind the writes that were queued before it, and those queued since are not counted
-  /// yet, so the limit can be passed by a second's writes.
-  void measure() {
-    const auto found = std::make_shared<std::pair<uint64_t, bool>>();
-    const auto notes = std::make_shared<std::vector<Path>>();
-    measuring_ = attempt(
-        env_,
-        [directory = directory_, found, notes, logs = options_.log_beside.directory,
-         ballast = ballast_bytes()] {
-          *notes = DamageCheck::list_notes(*directory->files, logs);
-          for (const auto& [name, files] : directory->streams.now()) {
-            files->cut_tails();
-            files->compact();
-          }
-          directory->ballast.grow(ballast);
-          *found = {directory->files->free_bytes(directory->path),
-                    !directory->files->list(directory->set_aside()).empty()};
-        },
-        [this, found, notes](const std::string& /*failure*/) {
-          damage_check_.hear(std::move(*notes));
-          set_room(found->first);
-          has_set_aside_ = found->second;
-        });
-  }
-
-  /// Unlike its room, this can be added up over archivers. It follows a deletion at once.
-  uint64_t share_of_room() const {
-    if (options_.roster.retired_archivers.contains(env_.address())) return 0;
-    return share_bytes_ - std::min(share_bytes_, directory_->bytes());
-  }
-
-  void set_room(uint64_t free_bytes) {
-    const uint64_t limit = options_.limit_bytes > 0 ? options_.limit_bytes : UINT64_MAX;
-    const uint64_t used = directory_->bytes();
-    const uint64_t on_disk = free_bytes - std::min(free_bytes, kLeftToOthersBytes);
-    context_.room_bytes = std::min(on_disk, limit - std::min(limit, used));
-    share_bytes_ = used + std::min(context_.room_bytes, on_disk / sharers_);
-    context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
-    context_.fill = {used, used + context_.room_bytes};
-    const auto room = static_cast<double>(context_.room_bytes);
-    const auto size = static_cast<double>(used + context_.room_bytes);
-    context_.nearly_full = room < kLowFraction * size;
-    context_.roomy = room >= kRoomyFraction * size && context_.room_for(true) != Room::kNone;
-    std::map<std::string, std::vector<Follower*>> by_instrument;
-    for (auto& [name, keeper] : keepers_) {
-      const Stream& stream = keeper.stream();
-      if (stream.has_events) by_instrument[stream.instrument.name].push_back(&keeper.follower());
-    }
-    for (const auto& [name, followers] : by_instrument) share_room(followers, context_.room_bytes);
+  std::string disk_fault() const {
+    return space_.fault().empty() ? repair_.fault() : space_.fault();
   }
 
   Env& env_;
@@ -673,31 +444,15 @@ class Archiver : public Role {
   std::unique_ptr<OfflineService> offline_;
   NewLinks new_links_;
   Context context_;
-  /// By instrument, and by stream.
-  std::map<std::string, Deleter> deleters_;
+  /// It only notes where the keepers will be. They refer to its deleters, and so must end first.
+  Deleters deleters_{options_, context_, keepers_};
   Keepers keepers_;
   EmptyHeir empty_heir_{env_.now()};
-  /// By instrument.
-  std::map<std::string, Listener> listeners_;
   Repair repair_{env_, keepers_};
   Evener evener_{context_, keepers_};
   Scrubber scrubber_{env_, directory_};
-  DamageCheck damage_check_{env_, directory_};
-  /// The archivers that know other deletions, and of which instrument.
-  std::set<std::pair<Address, std::string>> owed_deletions_;
-  bool has_set_aside_ = false;
-  /// What it held and its part of the disk's room, when that was last measured.
-  uint64_t share_bytes_ = 0;
-  uint64_t sharers_ = count_sharers();
-
-  /// The times of the ticks since the horizon, and the bytes written by then.
-  std::deque<std::pair<Instant, uint64_t>> ticks_;
-  uint64_t counted_ = 0;
-  double bytes_per_second_ = 0;
+  DiskSpace space_{options_, context_, keepers_};
   Pending tick_;
-  Pending measuring_;
-  Pending trial_;
-  std::string trial_fault_;
   Pending opening_;
   std::string opening_fault_;
   log::RosterWatch roster_watch_{env_, options_.roster, [this] { follow_roster(); }};
