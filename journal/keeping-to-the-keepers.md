@@ -42,6 +42,34 @@ All rows have the new ports, and from the third on the writer's rule.
 **A keeper that is slow by itself must still be passed over.** Its delay cannot tell: a port that lacks 1% has as long a queue as one that lacks 90%. Nor is it enough to ask the ports, since passing it over fills them, which would send the source straight back.
 So the source judges every 2 s. If the backlog has not shrunk, and most batches found room, it passes slow keepers over until that stops helping.
 
+## On real sockets
+
+The five hosts are network namespaces, with 4 M events/s and logs of 0.25 GB. Each row is one run, on a machine with a load of 50 to 110 on 32 cores, and is sampled every 4 to 9 s. The sources reach the first host through no port.
+
+| | ports while narrow and after, Mbit/s | behind when they widen | afterwards |
+| --- | --- | --- | --- |
+| Before | 37, 111 | 7.2 s | 20 s behind after 60 s, with every log full |
+| With the 20 ms rule | 49, 147 | 5.1 s | Live within 9 s |
+| As it was kept | 40, 120 | 6.2 s | Live within 15 s. No archiver fetched over 3 Mbit/s from afar. |
+
+With logs of 2 GB the old program was live after 11 s in our one run, but a port stayed full of archivers' fetches for another 20 s. The rules were not run one at a time here.
+
+## Why archivers get so many bytes from log nodes
+
+On eight separate machines, log nodes sent archivers [148 MB/s](half-the-machines.md), beside 497 from the sources. We took that for pieces that crossed hosts, and a quarter of the pieces did get a late third copy, which seemed to fit.
+So we had an archiver wait up to 500 ms for its own log node's copy. **That gained nothing, and is only [a patch](alternatives/archiver-awaits-a-late-copy.patch).**
+
+| MB/s without it, and with it | |
+| --- | --- |
+| Fetched pieces in `facility_main`, with one slow host of 8 or 12; four seeds | 20, 20; 44, 35; 37, 37; 27, 28 |
+| The same with two slow hosts of 12; two seeds | 50, 55; 39, 38 |
+| From log nodes to archivers on the rig, with `--slow 1 --rate 20M`, on a busy machine; two seeds | 23, 25; 14, 8 |
+
+With no slow host, the simulator fetches nothing. The rest is by arithmetic, and was not traced:
+
+- The figure counts links within a host too, as those between nodes and workers show. Each of the frame stream's two archivers reads all its bins by a link, which is 70 of the 148.
+- That run paused five hosts. A keeper that is silent or far behind gets no copy, so its archiver must fetch what it missed. A run without faults had 89.
+
 ## What is left
 
 `backlog_main SEED --seconds 4 --during 0.5`, where the ports need 6.7 s by the busiest hosts' bytes:
@@ -54,3 +82,7 @@ So the source judges every 2 s. If the backlog has not shrunk, and most batches 
 | With the judging of keepers | 4.7 | | no | 12.9 | 7.1 | | |
 
 In seed 2 the sources barely gain on their backlog. The roots' hosts are keepers too, and have the fullest ports.
+
+- Where cores are short and ports are not, keepers are still passed over, and nodes then fetch 180 to 330 MB/s on those eight machines. The simulator charges no processor time, so it cannot show that.
+- Archives' and repair's fetches still go by `BackgroundCredit`. The port's turns were not tried in its place, since those fetches were not the cause. So a woken host still takes in its missed bytes as fast as before.
+- No rule was deleted. The writer's is a further use of the port's leave for remedies, and the judging of keepers is a new one, which makes 15.
