@@ -107,7 +107,7 @@ No one waste is large. By arithmetic, without third copies and fetches, which fa
 
 `rig --instruments 4 --rate 5M --port 800 --viewers 4` fell 11 to 20 s behind, with exact counts. It says little of [half the machines](half-the-machines.md), for two reasons.
 The ten cores were 98% busy. And at that rate a bank's batches go inline, so they took 18 bytes an event, and two ingests' hosts each sent 75 to 99 MB/s.
-So **on narrow ports, several instruments just below the size for pieces fill their ingests' ports.** That size was chosen for one instrument on wide ones.
+So **on narrow ports, several instruments just below the size for pieces fill their ingests' ports.** That size was chosen for one instrument on wide ones. Such batches now [go as one piece](one-piece-for-a-quiet-batch.md).
 
 `facility_main 1 2 --seconds 8` had a p99 of 181 and 387 ms on 24 hosts, and 93 and 179 on 48. Most of it came before ingest. But the simulator gives each host the same traffic of other instruments whatever their number,
 and has no cores. So it shows only that three slow hosts are met more often among fewer.

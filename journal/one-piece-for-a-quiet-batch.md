@@ -17,7 +17,7 @@ On the network two crossings of the events are 7.4 bytes. Bins and viewers add 3
 | --- | --- | --- |
 | Cut smaller batches, as large ones are | In the rig at 8 M events/s, 19.5 bytes an event fell to 15.1, but cores rose from 3.1 to 4.1. That is one pair on an overloaded machine. | no |
 | The same on one machine, with one stripe a bank | See the next table. | no |
-| **One piece on the first stripe, with the width of an inline batch** | See the last table. | on separate machines |
+| **One piece on the first stripe, with the width of an inline batch** | See [below](#what-it-gains-by-itself). | on separate machines |
 | One piece in the log node's shared journal, with no file of its own | By arithmetic it saves one copy of five, and still costs a piece's messages. Not built. | no |
 | Six pulses in one sync | Acknowledgements would wait 100 ms, and [spools and sources' choice of ingest](fewer-wake-ups.md#not-built) go by them. Not built. | no |
 
@@ -44,9 +44,25 @@ The least size of 16 KiB was chosen by arithmetic, and no other was measured: be
 
 ## What it gains by itself
 
-`tools/facility_test rig --seconds 12 --port 800 --rate 5M`, in one pair on a busy machine. Both runs were exact.
+`tools/facility_test rig --seconds 14 --port 800 --rate 8M --faults pause` ran on an otherwise idle machine, three times in turn with the seeds 63301 to 63303. The program was a18e61e6, with this rule switched off and on. Every run was exact.
 
-| | bytes an event on the network | into and out of ingests, MB/s | cores |
-| --- | --- | --- | --- |
-| Inline | 23.0 | 15; 45 | 3.1 |
-| One piece | 17.1 | under 1 | 2.4 |
+| | bytes an event on the network | into and out of ingests, MB/s | p50, ms | p99 | longest | pictures' p99 | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Inline | 19.8, 19.7, 19.9 | 92, 93, 86 | 21, 18, 18 | 96, 49, 47 | 196, 56, 67 | 146, 75, 63 | 3.3, 3.4, 3.1 |
+| **One piece** | 14.4, 13.8, 13.6 | Too few to be listed | 15, 15, 15 | 51, 51, 37 | 123, 54, 52 | 65, 64, 59 | 3.2, 3.1, 3.1 |
+
+So it saves 30% of the bytes and 4 ms of the median, for no more cores. Three runs do not show a shorter tail. Log nodes sent archivers 12 MB/s in place of 54, since those now take the pieces over. The rig has no disk, so the bytes written were not measured, nor the syncs' cost on separate disks.
+
+These are one pair each on a busy machine, with no fault, so only their bytes count:
+
+| bytes an event on the network | inline | one piece |
+| --- | --- | --- |
+| 5 M events/s | 23.0 | 17.1 |
+| 40 M events/s, with 85% in a bank that changes every 3 s | 8.6 | 7.4 |
+
+## How it was checked
+
+`tests/pieces/test_quiet_batches.py` plays such batches into four hosts, and kills a keeper. Its first test fails with the program before. The rig at 5 M events/s with a pause, a cut, a kill and a hot bank was exact, and so was its recount.
+
+The storms' batches are far below 16 KiB, so they do not take this path. We ran 72 seeds of `storm_main` once with a patch that sends about two batches in three as one piece, and none failed.
+The independent check places its hosts by role, so it does not take this path either.

@@ -41,3 +41,14 @@ One instrument at 40 M events/s on six log nodes, in memory, for 4 s, in turn on
 | **One** | 2.70, 2.51 | 1.10, 1.02 | 0.49, 0.46 |
 
 That is about 160 µs of a log node and 90 of an archiver for each copy of a piece, without TLS or a disk. The default of three log nodes had one stripe already, so `whole` does not change.
+
+## What is left in the log nodes
+
+We profiled one instrument on six log nodes and a disk, with three stripes a bank, on a busy machine. Its log nodes took 1.4 cores.
+
+| threads | cores | largest parts |
+| --- | --- | --- |
+| Writers | 0.72 | writes 0.24, syncs 0.20, sleeping and waking 0.06, the copy into an aligned buffer 0.02 |
+| Protocols | 0.71 | sends with their wake-ups 0.11, receiving 0.08, the allocator 0.07, waking writers 0.06, sleeping 0.04, hashing 0.005 |
+
+No function of ours has 2% of either. So only fewer pieces would save much, and on separate machines their number follows from the hosts that fold a bank. The aim of 1.5 cores for `whole` is still missed, at 2.3 to 2.4.

@@ -26,7 +26,17 @@ Each row's seeds are the one given, and that plus 10 and 20. In the three rounds
 | release | 13, 12, 13 | 16, 16, 23 | 17, 17, 37 | 20, 20, 26 | 10.45, 10.57, 10.58 | 2.36, 2.46, 2.53 |
 | new | 13, 12, 15 | 21, 14, 38 | 28, 15, 46 | 25, 18, 40 | 7.44, 7.33, 7.42 | 2.28, 2.15, 2.63 |
 
-In the two pairs where `whole` was later, a bare writer's p99 beside it was later too: 5.0 against 4.3 ms, and 6.2 against 3.7. So we cannot say whether the program or the disk is the cause.
+In the two pairs where `whole` was later, a bare writer's p99 beside it was later too: 5.0 against 4.3 ms, and 6.2 against 3.7. So those runs could not say whether the program or the disk is the cause.
+
+Six more pairs of 6 s, of the release and a18e61e6, **show no difference.** A p99 of so few windows is the worst of them, and the median is 21 ms for the release and 23 for the new program.
+
+| `whole`; 632011 to 632032 | p99, ms | bytes written an event | cores |
+| --- | --- | --- | --- |
+| release | 26, 52, 23, 20, 16, 16 | 10.6 to 10.7 | 2.57, 2.60, 2.39, 2.52, 2.46, 2.52 |
+| new | 34, 15, 20, 18, 26, 33 | 7.4 to 7.5 | 2.28, 2.28, 2.44, 2.41, 2.31, 2.33 |
+
+In nine of those twelve runs, of both programs, the worst window came 4.5 to 5.2 s after the generator was started. It lost its time before ingest, while the bare writer was quick.
+That is about when all stripes fill their first files, and a stripe's writer makes its next file only then, with a piece waiting. This is a suspicion: making that file ahead has not been tried.
 
 ## The targets
 
