@@ -43,6 +43,6 @@ print(f"pixels unlike numpy's: {(~np.isclose(transmission, images[1] / (images[0
 print(f"iron: {transmission[iron].mean():.3f}")
 print(f"copper: {transmission[copper].mean():.3f}")
 
-spectrum = instrument.curve("wavelength", run=runs[1].id, reference=runs[0].id)
+spectrum = instrument.curve("wavelength", run=runs[1].id, reference=runs[0].id, columns=12)
 below = spectrum.edges[1:-1] < 4.1
 print(f"iron's edge: {spectrum.edges[1 + np.diff(spectrum.values)[below].argmax()]:.2f} angstrom")

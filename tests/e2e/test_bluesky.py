@@ -31,6 +31,12 @@ def once_counting(act):
         act()
     threading.Thread(target=wait, daemon=True).start()
 
+def publish_once_finished(run, width):
+    while not small.runs(limit=1) or small.runs(limit=1)[0].id < run:
+        time.sleep(0.05)
+    small.wait_for_run(run)
+    small.publish("width", width, run=run)
+
 def tell(found):
     print(json.dumps({"found": found, "events": events, "ends": ends}))
 """
@@ -56,10 +62,7 @@ class Motor:
 
 def fit():
     for run in range(1, 5):
-        while not small.runs(limit=1) or small.runs(limit=1)[0].id < run:
-            time.sleep(0.05)
-        small.wait_for_run(run)
-        small.publish("width", 10 * run, run=run)
+        publish_once_finished(run, 10 * run)
 threading.Thread(target=fit, daemon=True).start()
 
 signal = {"histogram": "d_spacing", "within": (1, 3)}
@@ -91,11 +94,8 @@ causes.append(failure_of(Detector(small, seconds=300, timeout=0.5)))
 assert small.wait_for_run(3, timeout=60).exposure.seconds < 300
 causes.append(failure_of(Detector(small, seconds=0.1, columns=["colour"])))
 
-def publish_nothing():
-    small.wait_for_run(5)
-    small.publish("width", float("nan"), run=5)
-once_counting(publish_nothing)
-causes.append(failure_of(Detector(small, seconds=2, results=["width"])))
+threading.Thread(target=publish_once_finished, args=(5, float("nan")), daemon=True).start()
+causes.append(failure_of(Detector(small, seconds=0.1, results=["width"])))
 tell(causes)
 """)
     assert (told["events"], told["ends"]) == ([], ["fail"] * 5)

@@ -74,12 +74,12 @@ class Night:
             self.sources["sample"].send_reading(name, value, pulse)
         self.sources["sample"].close_through(pulse)
 
-    def run(self, upsets, seed=0):
+    def run(self, upsets, seed=0, fields=None):
         """The upsets come in the run's second half, which has the second of two temperatures."""
         view, chance = self.view, random.Random(seed)
         first = self.pulse + 6
         half, end = first + RUN_PULSES // 2, first + RUN_PULSES
-        run = view.start_run(at=first)
+        run = view.start_run(at=first, fields=fields)
         if "pause" in upsets:
             view.pause(run=run, at=half + 3)
             view.resume(run=run, at=half + 8)
@@ -177,6 +177,37 @@ def test_every_interface_gives_the_samples_rate_or_none(night):
         answers = night.answers(night.run(upsets, seed))
         given += len(answers)
         without += len(lacking(answers))
+    assert without < given / 2
+
+
+def test_a_scans_sum_gives_the_samples_rate_or_none(night):
+    def answers(scan):
+        found = {}
+        for name, (binning, pixels) in HISTOGRAMS.items():
+            only_a = {"bank": "a"} if "banks" in binning else {}
+            for monitor, rate in (None, RATE), ("m", RATE / MONITOR_RATE):
+                found["python", name, monitor] = np.array([np.nan])
+                with contextlib.suppress(halvard.HalvardError):
+                    rates = night.view.histogram(name, scan=scan).normalised(monitor).ravel()
+                    found["python", name, monitor] = rates[: 2 if only_a else None] / pixels / rate
+            if name not in ("image", "groups"):
+                found["curve", name] = np.array([np.nan])
+                with contextlib.suppress(halvard.RefusedError):
+                    curve = night.view.curve(name, scan=scan, rows=1, columns=1, **only_a)
+                    found["curve", name] = curve.values / ((2 if only_a else 4) * RATE)
+        return found
+
+    for upsets in {"vetoes", "skips"}, {"pause", "motor"}:
+        night.run(upsets, fields={"scan": "harmless"})
+    assert not lacking(answers("harmless"))
+    given = without = 0
+    for seed in range(6):
+        chance = random.Random(seed)
+        for _ in range(2):
+            night.run({chance.choice(UPSETS)}, seed, fields={"scan": seed})
+        found = answers(seed)
+        given += len(found)
+        without += len(lacking(found))
     assert without < given / 2
 
 

@@ -125,7 +125,8 @@ def line(request, start_shared_cluster):
     view, cluster = line.view, line.cluster
     for number, pulses in RUNS.items():
         gates = {"t": (0, 5)} if number == 2 else None
-        view.start_run(at=pulses.start, seconds=len(pulses) / 60, gates=gates)
+        fields = {"scan": "on time"} if number < 3 else None
+        view.start_run(at=pulses.start, seconds=len(pulses) / 60, gates=gates, fields=fields)
     view.set_band(2.4, pulse_stride=line.stride, pulse_phase=0, period_distance=21, at=1075)
     view.set_band(
         2.5, pulse_stride=line.stride, pulse_phase=0, period_distance=21, at=line.band_changes
@@ -182,6 +183,15 @@ def test_so_do_other_sums(line):
     for name in NAMES:
         given = [line.check(line.view.histogram(name, **span)) for span in spans]
         assert np.count_nonzero(given) > 5, name
+
+
+def test_so_does_a_scans_sum(line):
+    for name in NAMES:
+        assert line.check(line.view.histogram(name, scan="on time")) >= 0.25, name
+    counts = line.view.histogram("plain", scan="on time").counts
+    curve = line.view.curve("plain", scan="on time", rows=2)
+    doubts = np.sqrt(np.maximum((curve.errors / curve.values) ** 2 - 1 / counts, 0))
+    assert line.within(curve.values, doubts) == 1
 
 
 def test_so_do_reductions(line):

@@ -137,13 +137,21 @@ def test_files_have_it_too(scanner, tmp_path):
 
 
 def test_a_scan_is_reduced_again_as_one(scanner):
-    view, counts = scanner.view, scanner.counts[7].sum(axis=0)
+    view, counts = scanner.view, scanner.counts[7][0]
+
+    def reduce(bins, **options):
+        return view.reduce("again", Axis("tof", 0, 16000, bins), banks=["a"], **options)
+
     for bins, replace in (4, False), (2, True):
-        again = view.reduce("again", Axis("tof", 0, 16000, bins), scan=7, replace=replace)
+        again = reduce(bins, scan=7, replace=replace)
         np.testing.assert_array_equal(again.counts[0], counts.reshape(bins, -1).sum(axis=1))
-    view.reduce("again", Axis("tof", 0, 16000, 3), run=scanner.other, replace=True)
+    reduce(3, run=scanner.other, replace=True)
     with pytest.raises(RefusedError, match=f"run {scanner.other} has other bins"):
         view.histogram("again", scan=7)
+    with pytest.raises(RefusedError, match=f"run {scanner.other} has other bins"):
+        view.curve("again", scan=7)
+    reduce(3, scan=7, replace=True)
+    assert view.curve("again", scan=7).values.sum() == approx(counts.sum() / scanner.charges[7][0])
     view.remove_reduction("again", scan=7)
     with pytest.raises(RefusedError, match="has no histogram 'again'"):
         view.histogram("again", scan=7)

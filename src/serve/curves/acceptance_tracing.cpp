@@ -1,8 +1,8 @@
 // How an `Acceptance` follows its pixels through the wavelengths.
 
 #include <atomic>
-#include <future>
 
+#include "base/thread_pool.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/slicing.hpp"
@@ -138,9 +138,9 @@ void Acceptance::share_out(size_t jobs, bool is_large,
     Tracer tracer(*this);
     for (size_t job = next++; job < jobs; job = next++) work(tracer, job);
   };
-  std::vector<std::future<void>> others;
-  while (is_large && others.size() + 1 < std::min(kThreads, jobs))
-    others.push_back(std::async(std::launch::async, take_jobs));
+  std::vector<std::future<void>> others(is_large ? std::clamp<size_t>(jobs, 1, kThreads) - 1 : 0);
+  ThreadPool pool(others.size());
+  for (std::future<void>& other : others) other = pool.submit(take_jobs);
   take_jobs();
   for (std::future<void>& other : others) other.get();
 }

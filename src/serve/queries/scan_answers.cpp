@@ -45,6 +45,8 @@ void QueryEngine::add_bins(Open& open, const std::vector<ScanRun>& runs, ScanSum
 
 void QueryEngine::add_to_stack(Open& open, const std::vector<ScanRun>& runs, ScanSum& sum) {
   if (sum.stacking.waiting()) return;
+  // The first of a batch that was refused may have been reduced again since.
+  if (sum.runs.empty()) sum.first.reset();
   const View view = for_one_run(open.question.view.value());
   const auto find_sum = [&](const View& one) { return sum_of_run(one, run_of(open, one)); };
   const auto batch = std::make_shared<std::vector<Ingredients>>();
