@@ -48,4 +48,7 @@ The first answer cannot reach 1 s in this way. That is under 3 ms for an angle, 
 
 ## Found on the way
 
+A model that tried it as a user found two mistakes. The motors' positions got no note, since a scan is meant to move them. But without `incident`, an arm that moved halved a rate in silence, so only solid angles now excuse that.
+And one point with a dead bank, or a slice that one run never reached, refused the whole curve. Such a run is now left out, counts and exposure alike.
+
 The page wrote a space in a download's query as `+`, which the gateway takes as it stands. No earlier key could have a space, so the first scan named "turn 16:22:17" found it.

@@ -183,7 +183,8 @@ def test_late_events_a_mask_and_a_point_without_beam_are_told(start_cluster):
         counts = scanner.counts["s"]
         curve = view.curve("tof", scan="s", bank="a")
         assert curve.values == approx(counts[0] / scanner.charges["s"][0])
-        assert curve.notes == [f"Run {blank} had no beam, and adds nothing."]
+        lack = "these pulses have no proton charge to normalise by"
+        assert curve.notes == [f"It leaves out 'tof' of run {blank}: {lack}."]
         assert view.histogram("tof", scan="s", part="all").counts.sum() == counts.sum()
 
         for pulse in range(first.first_pulse, first.last_pulse + 1):
@@ -202,6 +203,33 @@ def test_late_events_a_mask_and_a_point_without_beam_are_told(start_cluster):
         assert list(np.isnan(image.normalised())) == [False, True, False, False]
         with pytest.raises(RefusedError, match="another mask"):
             view.curve("tof", scan="s", bank="a")
+
+
+def test_a_point_with_nothing_to_divide_by_spoils_no_curve(start_cluster):
+    with open_lab(start_cluster, KEYS) as lab:
+        points = ({"t": 0}, {"t": 1, "charge": 0}, {"t": 2, "dead": "b"}, {"t": 3, "dead": "m"})
+        for place, point in enumerate(points):
+            first = 600 + 12 * place
+            lab.view.start_run(at=first, seconds=0.2, fields={"scan": "s"})
+            for pulse in range(first, first + 12):
+                events = {"a": ([0] * 5, [1] * 5), "b": ([2] * 5, [1] * 5), "m": (None, [1] * 100)}
+                if dead := point.get("dead"):
+                    lab.sources[dead].declare_loss(pulse, pulse)
+                    del events[dead]
+                lab.play(pulse, events, point.get("charge", 1))
+                lab.read(pulse, t=point["t"])
+            lab.flush()
+    lab.view.wait_for_run(4, PATIENCE)
+    for name, options, rate, left_out in (
+        ("tof", {}, 10, [2, 3]),
+        ("tof", {"bank": "b"}, 5, [2, 3]),
+        ("tof", {"bank": "a", "monitor": "m"}, 0.05, [4]),
+        ("heat", {"y": 2, "height": 1}, 5, []),
+    ):
+        curve = lab.view.curve(name, scan="s", **options)
+        assert curve.values[0] == approx(rate), options
+        told = [f"It leaves out '{name}' of run {run}" for run in left_out]
+        assert [note.split(":")[0] for note in curve.notes] == told
 
 
 CRYSTAL = """
@@ -262,3 +290,4 @@ def test_a_crystals_coverage_equals_numpys_integral(start_cluster):
     np.testing.assert_allclose(plane.errors, by_name.errors, rtol=1e-6)
     assert (np.isnan(plane.values) == (coverage == 0)).all()
     assert plane.notes == []
+    assert view.curve("h0l", scan="turn").notes == ["The scan's runs differ in their goniometer."]

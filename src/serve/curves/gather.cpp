@@ -5,7 +5,6 @@
 #include "model/instrument/needs.hpp"
 #include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
-#include "pipeline/frames/summed_sources.hpp"
 #include "serve/curves/counted_pixels.hpp"
 #include "serve/curves/ki_over_kf.hpp"
 #include "serve/curves/stack.hpp"
@@ -93,7 +92,7 @@ class Gatherer {
   }
 
   std::optional<Ingredients> gather_like(const std::optional<Measurement>& first) {
-    may_be_blank_ = true;
+    is_for_stack_ = true;
     if (first && first->flux) wavelengths_ = first->flux->spec.axis;
     std::optional<Ingredients> all = gather_with_copies();
     if (all && first) check_alike(first->detectors, all->sample.front().detectors);
@@ -103,6 +102,8 @@ class Gatherer {
  private:
   void take_scan() {
     const Stack& stack = *scan_.stack;
+    if (!stack.refusal.empty() && scan_.runs_to_come == 0)
+      throw Refusal(Status::kConflict, "{}", stack.refusal);
     Counted& counted =
         all_.sample.emplace_back(Measurement{.detectors = stack.detectors, .stack = scan_.stack})
             .detectors;
@@ -264,31 +265,24 @@ class Gatherer {
     return term;
   }
 
-  bool has_nothing(const Counted& counted, const Normalisation& per) const {
-    const Exposure& exposure = counted.extent.exposure;
-    const auto had_beam = [&](SourceIndex source) {
-      const Live live = exposure.of(source);
-      return live.charge_uah > 0 || (per.by_monitor && live.good_pulses > 0 &&
-                                     exposure.tallies_of(*per.by_monitor).counted() > 0);
-    };
-    return std::ranges::none_of(counted.counts, std::identity()) &&
-           std::ranges::none_of(sources_of(instrument_.under(counted.spec.makeup), counted.spec),
-                                had_beam);
-  }
-
   void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) {
-    if (may_be_blank_ && has_nothing(counted, per)) {
-      counted.is_blank = true;
-      counted.monitor = per.by_monitor;
-      return;
-    }
+    const auto fill = is_for_stack_ ? fill_in_or_leave_out : fill_in_divisors;
     if (!has_many_divisors(instrument_.under(summed.spec.makeup), summed.spec))
-      return fill_in_divisors(instrument_, summed, per, counted);
+      return fill(instrument_, summed, per, counted);
     lacks_copies_ = !copies_sums_;
     if (lacks_copies_) return;
-    counted.find_divisors = [copy = summed.copy(), per](const Instrument& first, Counted& own) {
-      fill_in_divisors(first, *copy, per, own);
+    counted.find_divisors = [copy = summed.copy(), per, fill](const Instrument& first,
+                                                              Counted& own) {
+      fill(first, *copy, per, own);
     };
+  }
+
+  static void fill_in_or_leave_out(const Instrument& instrument, const Summed& summed,
+                                   const Normalisation& per, Counted& counted) try {
+    fill_in_divisors(instrument, summed, per, counted);
+  } catch (const Refusal& refusal) {
+    counted.monitor = per.by_monitor;
+    counted.left_out = refusal.what();
   }
 
   static void fill_in_divisors(const Instrument& instrument, const Summed& summed,
@@ -464,7 +458,7 @@ class Gatherer {
   bool waits_ = false;
   bool copies_sums_ = false;
   bool lacks_copies_ = false;
-  bool may_be_blank_ = false;
+  bool is_for_stack_ = false;
 };
 
 }  // namespace

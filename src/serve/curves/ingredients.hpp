@@ -32,8 +32,8 @@ struct Counted {
   std::vector<uint64_t> unjoined;
   /// Fills in `divisors` and `doubts`, if that is still to be done. It takes the first description.
   std::function<void(const Instrument&, Counted&)> find_divisors;
-  /// It is of a scan's run that had no beam and no counts, so all its divisors are 0.
-  bool is_blank = false;
+  /// Why it has no divisors, if it is of a scan's run that has none.
+  std::string left_out;
 
   bool has_divisor() const {
     return std::ranges::any_of(divisors, [](double divisor) { return divisor > 0; });

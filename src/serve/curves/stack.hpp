@@ -35,6 +35,8 @@ struct Stack {
   /// The first few of the runs' own, and how many more there were.
   std::vector<std::string> notes;
   size_t more_notes = 0;
+  /// While every run has been left out, why the first was.
+  std::string refusal;
 
   /// `run` has a sample of one run, and nothing else. It throws as `make_curve` does.
   void add(const Instrument& first, Ingredients& run, const FindAcceptance& find_acceptance,
