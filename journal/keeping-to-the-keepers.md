@@ -42,6 +42,13 @@ All rows have the new ports, and from the third on the writer's rule.
 **A keeper that is slow by itself must still be passed over.** Its delay cannot tell: a port that lacks 1% has as long a queue as one that lacks 90%. Nor is it enough to ask the ports, since passing it over fills them, which would send the source straight back.
 So the source judges every 2 s. If the backlog has not shrunk, and most batches found room, it passes slow keepers over until that stops helping.
 
+`FiveHosts` has a spell of only 6 s, and its first form passed with the keepers' rule switched off: the writer's rule alone gets over that. So it also counts the pieces that are fetched afterwards, for seeds 0, 11, 1 and 2:
+
+| | fetched, in % of the bytes relayed | seconds until live with the usual traffic |
+| --- | --- | --- |
+| Without the keepers' rule | 21, 27, not read, 41 | 16, 18, over 24, 24 |
+| With it | 4, 6, 14, 8 | 18, 10, 24, 16 |
+
 ## On real sockets
 
 The five hosts are network namespaces, with 4 M events/s and logs of 0.25 GB. Each row is one run, on a machine with a load of 50 to 110 on 32 cores, and is sampled every 4 to 9 s. The sources reach the first host through no port.

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "storage/pieces/messages.hpp"
 #include "system/facility.hpp"
 
 namespace halvard::system {
@@ -38,6 +39,12 @@ class FiveHosts : public testing::TestWithParam<uint64_t> {
     for (auto& [name, host] : facility.hosts()) host.bytes_per_second = width * usual.back();
   }
 
+  uint64_t sent(MessageType type) {
+    uint64_t bytes = 0;
+    for (auto& [name, host] : facility.hosts()) bytes += host.sent[type].bytes;
+    return bytes;
+  }
+
   Duration lag() {
     return world.now().time_since_epoch() + sim::World::kWallOffset -
            Duration(facility.arrivals().rbegin()->second.closed_ns);
@@ -54,6 +61,7 @@ TEST_P(FiveHosts, WithHalfToSpareAreLiveAndCarryNoMoreThanBeforeSoonAfterANarrow
   world.run_for(6s);
   ASSERT_GT(lag(), 3s);
   set_ports(1.5);
+  for (auto& [name, host] : facility.hosts()) host.sent.clear();
   const auto sum = [](const std::vector<double>& all) {
     return std::reduce(all.begin(), all.end());
   };
@@ -61,6 +69,7 @@ TEST_P(FiveHosts, WithHalfToSpareAreLiveAndCarryNoMoreThanBeforeSoonAfterANarrow
   // The backlog alone needs 6 s.
   const Instant limit = world.now() + 24s;
   while (!is_over()) ASSERT_LT(world.now(), limit) << to_seconds(lag()) << " s behind";
+  EXPECT_LT(sent(pieces::Fetched::kType), sent(pieces::Put::kType) / 6);
   EXPECT_FALSE(world.run_until([this] { return lag() > 500ms; }, 2s));
   EXPECT_EQ(facility.miscounted(), 0U);
 }
