@@ -232,6 +232,22 @@ def test_a_point_with_nothing_to_divide_by_spoils_no_curve(start_cluster):
         assert [note.split(":")[0] for note in curve.notes] == told
 
 
+def test_a_slice_whose_monitor_has_few_counts_has_no_rate_in_a_scan_either(start_cluster):
+    with open_lab(start_cluster, KEYS) as lab:
+        for first in 600, 612:
+            lab.view.start_run(at=first, seconds=0.2, fields={"scan": "s"})
+            for pulse in range(first, first + 12):
+                monitor = [1] * (200 if pulse % 12 >= 6 else int(pulse == 600))
+                lab.play(pulse, {"a": ([0] * 5, [1] * 5), "m": (None, monitor)})
+                lab.read(pulse, t=3 * (pulse % 12 >= 6))
+            lab.flush()
+    lab.view.wait_for_run(2, PATIENCE)
+    curve = lab.view.curve("heat", scan="s", monitor="m", y=0, height=1, columns=1, rows=1)
+    assert np.isnan(curve.values).all()
+    assert any("too few counts" in note for note in curve.notes)
+    assert lab.view.curve("heat", scan="s", monitor="m").values[3, 0] == approx(0.025)
+
+
 CRYSTAL = """
 [[instrument]]
 name = "x"

@@ -62,7 +62,7 @@ struct Measurement {
   std::optional<MonitorPair> transmission;
   /// The monitor before the sample, if there is a `flux`.
   std::optional<SourceIndex> incident;
-  /// A scan's. It stands in for the divisors of `detectors`, and for all the rest.
+  /// A scan's. It has each cell's exposure, and so stands in for the rest.
   std::shared_ptr<const Stack> stack;
 };
 

@@ -244,6 +244,8 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     : inputs_(inputs) {
   for (const Measurement& one : term) {
     Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
+    run.is_in_divisor = one.detectors.monitor &&
+                        one.detectors.monitor == first.find_source(one.detectors.spec.monitor);
     if (one.stack) {
       run.stack = one.stack.get();
       run.divisors_input = inputs.of_exposures(one.detectors);
@@ -251,8 +253,6 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
       continue;
     }
     if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
-    run.is_in_divisor = one.detectors.monitor &&
-                        one.detectors.monitor == first.find_source(one.detectors.spec.monitor);
     if (!one.detectors.doubts.empty() || one.flux)
       run.doubts_input = inputs.of_doubts(one.detectors);
     if (!one.detectors.unjoined.empty())
@@ -270,9 +270,8 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     }
     run.slopes = run.acceptance->slopes_of(spectrum);
   }
-  // A part of a whole has no bias, and a scan keeps no monitor's counts by cell.
-  const auto is_exempt = [](const Run& run) { return run.is_in_divisor || run.stack != nullptr; };
-  if (std::ranges::none_of(runs_, is_exempt)) choices_ = choose_by_monitor(term);
+  // A part of a whole has no bias.
+  if (std::ranges::none_of(runs_, &Run::is_in_divisor)) choices_ = choose_by_monitor(term);
   if (!choices_.empty()) choices_input_ = inputs.of_choices(term.front().detectors);
 }
 

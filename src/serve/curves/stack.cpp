@@ -18,6 +18,9 @@ bool is_scanned(const std::string& part) {
 void add_counts(const Instrument& first, const Measurement& run, Counted& all) {
   const Counted& more = run.detectors;
   std::ranges::transform(all.counts, more.counts, all.counts.begin(), std::plus());
+  for (size_t cell = 0; cell < all.divisors.size(); ++cell) {
+    if (more.divisors[cell] > 0) all.divisors[cell] += more.divisors[cell];
+  }
   std::set<std::string> unlike = unlike_parts(first, all.spec, all.parts, more.parts);
   if (run.flux) std::erase_if(unlike, is_scanned);
   all.changed.merge(unlike);
@@ -37,6 +40,7 @@ void Stack::add(const Instrument& first, Ingredients& run, const FindAcceptance&
     detectors = {.spec = own.spec,
                  .tile = own.tile,
                  .counts = std::vector<uint64_t>(cells.size()),
+                 .divisors = std::vector<double>(cells.size()),
                  .monitor = own.monitor,
                  .mask = own.mask,
                  .parts = own.parts};

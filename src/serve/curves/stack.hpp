@@ -27,7 +27,7 @@ struct StackedCell {
 };
 
 struct Stack {
-  /// With all the runs' counts and pulses, and the first one's geometry.
+  /// With all the runs' counts, divisors and pulses, and the first one's geometry.
   Counted detectors;
   /// The first run's, if there is an incident monitor.
   std::optional<Counted> spectrum;
