@@ -112,6 +112,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Guarding the frame stream](guarding-the-frame-stream.md)
 - [A frame's summary commits before its bins](summary-before-bins.md)
 - [A picture does not wait for its bins to be saved](early-bins.md)
+- [Fewer bins on the network](fewer-bins.md)
 - [Summaries do not share a thread, or a reader, with bins](gateway-threads.md)
 - [Each instrument has two gateways of its own](own-gateways.md)
 - [Pictures: painted on demand, one byte a cell, from sums of 32 bits](pictures.md)
