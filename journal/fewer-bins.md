@@ -55,7 +55,14 @@ In the simulator, seed 2 of `backlog_main` is then live after 22.8 s. Without pa
 ## Why packing is not in the product
 
 With it, seed 11 of `FiveHosts.WithHalfToSpareAreLiveAndCarryNoMoreThanBeforeSoonAfterANarrowSpell` is live and exact in time, but fetches 19% as many bytes as it puts, where the test allows a sixth.
-That test sizes its ports by the busiest host's usual bytes, so smaller bins may leave the pieces narrower ports. It may also be chance, or a real cost. We did not trace it, and did not change the limit.
+We guessed that smaller bins narrow that test's ports, which it sizes by the busiest host's usual bytes. But those bytes differ by under 0.1%. Every seed below is live and exact in time.
+
+| fetched, % of what is put | seed 0 | 1 | 2 | 3 | 4 | 11 | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Without packing | 4.2 | 13.7 | 8.4 | 13.8 | 15.0 | 5.6 | 10.1 |
+| With it | 5.0 | 5.6 | 1.4 | **20.6** | 3.9 | **19.1** | 9.3 |
+
+So it looks like chance, against a limit that lies within the seeds' spread. We did not trace it, and did not change the limit.
 
 The patch has its tests and its pages of the manual. The other simulations that we ran passed, as did the tests that we ran of cut links, upgrades and retention. The longer series of storms did not finish.
 
