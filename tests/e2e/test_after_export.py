@@ -1,8 +1,11 @@
 """The operator's command that is run after each verified file, and how small those files are."""
 
 import contextlib
+import functools
+import itertools
 import json
 import sqlite3
+from pathlib import Path
 
 import h5py
 import halvard
@@ -13,6 +16,7 @@ from harness import ROOT, wait_for
 from harness.program import PATIENCE
 from harness.program import halvard as run_program
 from test_retention import NAME, SMALL, change, is_deleted, says, with_rule
+from test_slices import open_lab
 
 pytestmark = pytest.mark.needs(cores=2, disk=4)
 
@@ -122,6 +126,45 @@ def test_only_a_success_that_stores_lets_a_moved_files_events_expire(start_clust
     (tmp_path / "fail").unlink()
     (tmp_path / "aside").rename(tmp_path / "3.nxs")
     wait_for(lambda: is_deleted(cluster, 3), "the run that is stored again to expire")
+
+
+def test_a_supplement_that_lacks_deleted_events_never_takes_the_name_of_one_on_tape(
+    start_cluster, tmp_path
+):
+    (tmp_path / "tape").write_text(TAPE)
+    (tmp_path / "tape").chmod(0o755)
+    keys = f"""export = "{tmp_path}/{{run}}.nxs"
+after_export = ["{tmp_path}/tape", "{tmp_path}"]
+after_export_stores = true"""
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        cluster, pulses = lab.cluster, itertools.count(600)
+
+        def play():
+            for pulse in itertools.islice(pulses, 24):
+                lab.play(pulse, {"a": ([0], [1000])})
+            lab.flush()
+
+        def stored(results):
+            record = cluster.api("runs/1")
+            listed = record["file"].get("supplements", [])
+            done = {one["xxh3"] for one in record["after_export"]["done"]}
+            if not listed or listed[-1].get("results") != results or listed[-1]["xxh3"] not in done:
+                return None
+            return [(Path(one["path"]).name, one["sources"]["a"]["late"]) for one in listed]
+
+        lab.view.start_run(at=600, seconds=0.2)
+        play()
+        cluster.audited_run(1)
+        wait_for(lambda: handed(cluster, 1), "the command")
+        cluster.run("archive", "delete", "x", "--run", 1, "--yes")
+        lab.sources["a"].send_events(600, [0, 0, 0], [1, 2, 3], late=True)
+        play()
+        assert wait_for(lambda: stored(None), "a supplement") == [("1.late.nxs", 3)]
+        cluster.run("archive", "delete", "x", "--run", 1, "--yes")
+        for results in 1, 2:
+            lab.view.publish("centre", results, run=1)
+            listed = wait_for(functools.partial(stored, results), "another supplement")
+            assert listed == [("1.late.nxs", 3), ("1.late.2.nxs", 0)]
 
 
 @pytest.mark.parametrize(

@@ -120,7 +120,8 @@ AutomaticFile::AutomaticFile(const Instrument& instrument, const offline::Run& r
       writers_(instrument.processes.exporters),
       first_(path_by_pattern(instrument, run.summary)),
       wanted_(with_ending(first_, is_supplement ? ".late" : "")),
-      partial_(partial_of(writer)) {
+      partial_(partial_of(writer)),
+      recorded_(is_supplement ? run.supplements : run.files) {
   make_lasting_folder(wanted_.parent_path());
   fs::remove(partial_);
 }
@@ -135,11 +136,23 @@ fs::path AutomaticFile::partial_of(uint32_t writer) const {
          fmt::format(".{}.{}.{}.partial", wanted_.filename().string(), identity_, writer);
 }
 
+int AutomaticFile::first_unused_number(const catalogue::Manifest& manifest) const {
+  for (const catalogue::Manifest& earlier : recorded_) {
+    for (int number = 1; earlier.automatic && number <= kMaxNamesakes; ++number) {
+      if (namesake(wanted_, number) == earlier.path)
+        return holds_all(manifest.sources, earlier.sources) ? number : number + 1;
+    }
+  }
+  return 1;
+}
+
 fs::path AutomaticFile::publish(const catalogue::Manifest& manifest,
                                 const IsUndone& is_undone) const {
+  const int unused = first_unused_number(manifest);
   for (int number = 1; number <= kMaxNamesakes; ++number) {
     fs::path path = namesake(wanted_, number);
-    if (!name_if_free(partial_, path) && !takes_over(path, manifest, is_undone)) continue;
+    const bool is_named = number >= unused && name_if_free(partial_, path);
+    if (!is_named && !takes_over(path, manifest, is_undone)) continue;
     // The others' hosts may be gone for good.
     std::error_code ignored;
     for (uint32_t writer = 0; writer < writers_; ++writer) fs::remove(partial_of(writer), ignored);

@@ -48,7 +48,9 @@ class AutomaticFile {
 
  private:
   std::filesystem::path partial_of(uint32_t writer) const;
-  /// Whether `path`, which exists, now has this content.
+  /// A file that has moved to tape keeps its name, which only one that holds all of it may take.
+  int first_unused_number(const catalogue::Manifest& manifest) const;
+  /// Whether a file at `path` now has this content.
   bool takes_over(const std::filesystem::path& path, const catalogue::Manifest& manifest,
                   const IsUndone& is_undone) const;
 
@@ -57,6 +59,8 @@ class AutomaticFile {
   std::filesystem::path first_;
   std::filesystem::path wanted_;
   std::filesystem::path partial_;
+  /// The run's latest files of this kind.
+  std::vector<catalogue::Manifest> recorded_;
 };
 
 }  // namespace halvard::nexus
