@@ -17,3 +17,7 @@ and the replay gives those their opening values from the first of them. A motor 
 Exporting those pulses' readings would also give a moving motor its exact doubt. But the reading in force 64 IDs before may lie any way back in its stream, or be deleted. It was not built.
 
 **Test.** `test_a_replay_has_its_rate_though_the_band_has_a_motor`. `test_a_replay_keeps_the_doubt_of_a_move_just_before_its_run` has the standstill, and fails with 6ea5b671.
+
+**What that missed.** Every test replayed into a new cluster. A model that used the manual played one file twice, and the second replay found the first one's last reading still in force. So a motor that had moved, or had no value,
+just before the run seemed to have stood still. The second replay stated a doubt of 0.007 where the run had 1. A replay now takes back the value of each such motor that its file does not list.
+`test_a_replay_takes_no_rest_of_the_band_from_the_replay_before_it` has that.

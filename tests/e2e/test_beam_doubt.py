@@ -473,6 +473,17 @@ def test_a_replay_keeps_the_doubt_of_a_move_just_before_its_run(start_cluster, s
     assert 0 < live <= replayed
 
 
+def test_a_replay_takes_no_rest_of_the_band_from_the_replay_before_it(start_cluster):
+    cluster = count_under_a_bands_motor(start_cluster, {480: 14, 622: 20, 623: 14}).cluster
+    file = cluster.directory / "1.nxs"
+    cluster.run("export", "x", "--run", 1, "--output", file)
+    again = start_cluster(text=cluster.config.read_text())
+    live = cluster.audited_run(1)["exposure"]["beam_doubt"]
+    for run in 1, 2:
+        again.run("replay", file, "--instrument", "x", "--run", "--all-periods", "--fast")
+        assert 0 < live <= again.audited_run(run)["exposure"]["beam_doubt"]
+
+
 def test_periods_have_no_rate_if_events_pass_the_flipper_after_their_stamps(start_cluster):
     """Bank a sends whole times, and bank b the same neutrons' times from the latest pulse."""
     keys = """wavelength_start = 14

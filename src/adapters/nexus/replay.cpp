@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "adapters/nexus/beam.hpp"
@@ -15,6 +16,7 @@
 #include "adapters/nexus/present_instrument.hpp"
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
+#include "model/instrument/motors.hpp"
 #include "sdk/client/send_command.hpp"
 #include "sdk/source/vacancy.hpp"
 
@@ -102,7 +104,7 @@ class Replay {
     if (band) {
       const Pulse free =
           std::exchange(first, first_pulse_under(*band, first, recording_, options_));
-      set_steady_motors(free);
+      set_earlier_motors(free);
       eventless = declare_earlier_pulses();
     }
     jump(eventless);
@@ -121,14 +123,28 @@ class Replay {
     stop_run(progress_.planned_pulses);
   }
 
-  /// Without a reading, the earlier pulses' flights could be of any length.
-  void set_steady_motors(Pulse from) {
+  /// A source that has never sent anything has no values to take back.
+  bool is_new(SourceIndex source) const {
+    const Standing& standing = sources_[source]->standing();
+    return standing.era == 0 && standing.closed == Pulse{} && standing.open.empty();
+  }
+
+  /// Without a reading, the earlier pulses' flights could be of any length. That is right unless
+  /// the motor stood still, so none keeps the value that an earlier replay left.
+  void set_earlier_motors(Pulse from) {
     const std::vector<std::string> steady = steady_motors(recording_);
+    std::set<std::string> unwrapping;
+    for (const NamedMotor& one : motors_in(instrument_)) {
+      if (one.motor.unwraps) unwrapping.insert(one.name);
+    }
     for (SourceIndex source = 0; source < sources_.size(); ++source) {
       Batch batch{.closed = from + 1, .jump = true};
       for (const Reading& opening : readings_[source].opening) {
-        if (opening.valid && std::ranges::count(steady, opening.name) > 0)
+        if (opening.valid && std::ranges::count(steady, opening.name) > 0) {
           batch.readings.push_back({from, opening.name, opening.value});
+        } else if (unwrapping.contains(opening.name) && !is_new(source)) {
+          batch.readings.push_back({.pulse = from, .name = opening.name, .valid = false});
+        }
       }
       if (!batch.readings.empty()) send(*sources_[source], std::move(batch));
     }
@@ -170,10 +186,7 @@ class Replay {
     for (SourceIndex source = 0; source < sources_.size(); ++source) {
       Batch batch{
           .readings = readings_[source].opening, .closed = progress_.first_pulse, .jump = true};
-      // A source that has never sent anything has no values to take back.
-      const Standing& standing = sources_[source]->standing();
-      if (standing.era == 0 && standing.closed == Pulse{} && standing.open.empty())
-        std::erase_if(batch.readings, std::not_fn(&Reading::valid));
+      if (is_new(source)) std::erase_if(batch.readings, std::not_fn(&Reading::valid));
       for (Reading& reading : batch.readings)
         place(reading, Pulse{progress_.first_pulse.value - 1});
       if (instrument_.sources[source].has_events()) batch.lost = eventless;
