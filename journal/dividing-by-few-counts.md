@@ -95,6 +95,17 @@ the draws below it. Those just above it are raised to make up for that, which en
 
 What is left is in the draws that were lucky by two errors or more, and those look just like honest draws of a stronger reference. A lone plain reference with a mean of 3 has a value in 59% of draws, 16% low with an error of over twice that. From 5 on it is within 3%.
 
+**A dip.** At first a cell was left as it was if it came within four spreads of its neighbours, and dropped otherwise. That is itself a sharp limit, and had no correction. A model that used the manual found cells of 3 counts, between cells of 30, with a value in 69% of draws and 30% low.
+Every cell now has one limit, the lower of that and a lone cell's, and is corrected near it. In a numpy model of the rule, with 60,000 draws, the bias of the cells that keep a value is:
+
+| dip, amid, background | 10, 10, 0 | 3, 12, 0 | 5, 16, 0 | 5, 30, 0 | 2, 12, 0 | 20, 55, 30 | 30, 80, 30 | 10, 55, 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | −0.3% | −29% | −22% | −25% | −45% | −22% | −22% | −52% |
+| the correction times the limit over a lone cell's | 0.0% | −8% | +0.3% | +0.4% | −21% | −13% | −6% | −43% |
+| **times the square root of that** | +0.3% | −6% | −0.2% | −0.2% | −18% | −2% | +0.1% | −31% |
+
+The whole correction made the dip of 20 over a background 22% too high. The deepest dips stay low, since their lucky draws look like their neighbours'.
+
 **A monitor.** A rate by a monitor with 1 count a slice was 58% low (worked out by hand), and goes by the same rule. Cells of one slice share that count, so the neighbours are taken along the slices' axis, and a curve without one is a lone cell.
 With 1 to 3 counts a slice, 3 in 100,000 slices or fewer keep a value. With 5, 7 and 10 it is 1%, 42% and 98%, and their bias is −2.3%, −0.4% and 0.0%.
 A transmission whose monitors have only 16 and 20 counts in all is unbiased to a tenth of its spread, but its stated error is 16% too small. With twice those counts it is 10%.

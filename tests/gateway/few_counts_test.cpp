@@ -229,6 +229,25 @@ TEST_F(FewCounts, BesideAnEdgeAPeakOrADipOfAReferenceBiasNoRatio) {
   EXPECT_NEAR(weak_and_strong[1].bias(), 0, 0.003);
 }
 
+TEST_F(FewCounts, InADipOfAWeakReferenceBiasARatioNoMoreThanALoneCells) {
+  for (const auto& counts : std::vector<std::array<double, 3>>{
+           {5, 12, 0}, {5, 16, 0}, {5, 30, 0}, {3, 12, 0}, {20, 55, 30}, {30, 80, 30}}) {
+    const double dip = counts[0];
+    const double around = counts[1];
+    const double background = counts[2];
+    const auto gross = [&](double along) {
+      return background + (static_cast<size_t>(along * kCells) % 10 == 5 ? dip : around);
+    };
+    Tally tally;
+    for (int draw = 0; draw < 500; ++draw) {
+      const Curve curve = ratio(gross, background, /*is_lone=*/false);
+      for (size_t cell = 5; cell < kCells; cell += 10) tally.add(curve, cell, 500 / dip);
+    }
+    EXPECT_GT(tally.known_part(), 0.25);
+    EXPECT_NEAR(tally.bias(), 0, dip >= 5 ? 0.05 : 0.16) << dip << " amid " << around;
+  }
+}
+
 TEST_F(FewCounts, ThatLeaveOneTransmissionForManyWavelengthsBiasNoCell) {
   const auto spectrum = [](double along) { return 2 * (1 - along); };
   const auto through = [](double along) { return along < 0.6 ? 0.3 : 0.9; };

@@ -48,16 +48,20 @@ std::optional<CellDivisor> beside(std::span<const CellDivisor> line, size_t cell
   return std::ranges::min(*before, *after, {}, &CellDivisor::strength);
 }
 
-/// The strength above which a cell has a value. It is 0 if its neighbours vouch for it. A peak, a
-/// dip and a lone cell have only their own counts to go by.
+/// The strength that a cell needs by itself. A plain divisor needs three counts.
+double lone_limit_of(const CellDivisor& own) {
+  return std::max(1.6, by_background(own, 0, 7));
+}
+
+/// The strength above which a cell has a value. Neighbours that vouch for it lower that to what
+/// they might give by chance. A peak, a dip and a lone cell have only their own counts to go by.
 double limit_of(const CellDivisor& own, const std::optional<CellDivisor>& near) {
-  // A plain divisor needs three counts.
-  const double least = std::max(1.6, by_background(own, 0, 7));
+  const double least = lone_limit_of(own);
   if (!near) return least;
   const double chance = 4 * spread_of_strength(*near);
   if (near->strength < needed_strength(*near))
     return std::max(least, std::max(near->strength, 0.0) + 1.25 * chance);
-  return own.strength > near->strength - chance ? 0 : std::max(least, chance);
+  return std::min(least, near->strength - chance);
 }
 
 }  // namespace
@@ -82,7 +86,6 @@ size_t drop_weak(std::span<const CellDivisor> line, std::span<double> values,
     const double unshared = values[cell] - own.shared;
     if (std::isnan(unshared) || std::abs(unshared) < 1e-9 * std::abs(own.shared)) continue;
     const double limit = limit_of(own, beside(line, cell));
-    if (limit == 0) continue;
     const double spread = spread_of_strength(own);
     const double beyond = (own.strength - limit) / spread;
     if (!(beyond > 0)) {
@@ -94,7 +97,9 @@ size_t drop_weak(std::span<const CellDivisor> line, std::span<double> values,
       const double weight = own.of_background > 0
                                 ? by_background(own, 1.75, 4.5) * std::exp(-2 * beyond)
                                 : 4.25 * std::exp(-4.5 * beyond);
-      const double lost = unshared * weight / own.strength;
+      // Below a lone cell's limit, fewer draws are lost.
+      const double share = std::sqrt(std::min(1.0, limit / lone_limit_of(own)));
+      const double lost = unshared * weight * share / own.strength;
       values[cell] += lost;
       errors[cell] = std::hypot(errors[cell], lost);
     }
