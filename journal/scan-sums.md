@@ -52,3 +52,8 @@ A model that tried it as a user found two mistakes. The motors' positions got no
 And one point with a dead bank, or a slice that one run never reached, refused the whole curve. Such a run is now left out, counts and exposure alike.
 
 The page wrote a space in a download's query as `+`, which the gateway takes as it stands. No earlier key could have a space, so the first scan named "turn 16:22:17" found it.
+
+## One user could take every place
+
+A gateway holds 256 sums, and at first refused a new one while all were in use. A model that used the manual looped over 400 cuts with a visitor's token, and staff got 503 for as long as that lasted.
+Now the proposals that hold the most lose their least recently used sum, if they hold at least two more than the asker's. A fixed share for each would have wasted room while only one group works.

@@ -1,11 +1,14 @@
 """A token that is limited to proposals sees and steers only their runs, by any way."""
 
 import asyncio
+import contextlib
+import http.client
 import json
 import re
 import time
 import tomllib
 import urllib.error
+import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -520,3 +523,25 @@ def test_such_tokens_wait_for_the_format_level(start_cluster):
         assert "halvard level --raise" in made.stderr
     cluster.run("level", "--raise", "--yes")
     cluster.run("token", "create", "ann", "--watch", "x", "--proposal", "1")
+
+
+def test_a_visitor_who_holds_every_sum_of_a_scan_keeps_nobody_from_theirs(floor):
+    run = floor.ann.start_run(at=floor.pulse, fields={"scan": "many"})
+    floor.play()
+    floor.stop(run)
+
+    def status_of(who, columns):
+        gateway = urllib.parse.urlsplit(floor.cluster.client["gateways"][0]).netloc
+        path = f"/api/instruments/x/curves/tof?sum=scan:many&columns={columns}"
+        with contextlib.closing(http.client.HTTPConnection(gateway, timeout=PATIENCE)) as link:
+            link.request("GET", path, headers={"Authorization": f"Bearer {who.token}"})
+            return link.getresponse().status
+
+    def is_full():
+        with ThreadPoolExecutor(8) as pool:
+            return 503 in list(pool.map(lambda one: status_of(floor.ann, one), range(1, 300)))
+
+    # Sums that are unused for 3 s give way by themselves, so it may take a quicker round.
+    assert floor.ask(floor.staff, "histograms/tof?sum=scan:many")[0] == 200
+    wait_for(is_full, "a full gateway")
+    assert [status_of(floor.staff, one) for one in (1, 2, 3)] == [200] * 3

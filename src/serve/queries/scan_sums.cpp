@@ -89,14 +89,17 @@ ScanSum* ScanSums::hold(const View& view, const Scope& scope, const std::vector<
   };
   if (!held_.contains(key) && is_full()) {
     drop_unused_for(kLinger);
-    if (is_full())
-      throw Refusal(Status::kUnavailable, "this gateway holds as many sums of scans as it may");
+    while (is_full()) {
+      if (!drop_one_of_greediest(scope.key()))
+        throw Refusal(Status::kUnavailable, "this gateway holds as many sums of scans as it may");
+    }
   }
   ScanSum& sum = held_[key];
   if (std::ranges::mismatch(sum.runs, runs).in1 != sum.runs.end()) {
     if (listed_at < sum.listed_at) return nullptr;
     sum = {};
   }
+  sum.scope = scope.key();
   sum.listed_at = std::max(sum.listed_at, listed_at);
   // One that has failed is left to be swept, and is then tried afresh.
   if (!sum.failure.empty()) throw Refusal(Status::kConflict, "{}", sum.failure);
@@ -109,6 +112,18 @@ void ScanSums::sweep() {
   std::erase_if(held_, [this](const auto& item) {
     return !item.second.failure.empty() && env_.now() - item.second.used > kLinger;
   });
+}
+
+bool ScanSums::drop_one_of_greediest(const std::string& asker) {
+  std::map<std::string, size_t> counts;
+  for (const ScanSum& one : held_ | std::views::values) ++counts[one.scope];
+  const auto victim = std::ranges::min_element(held_, {}, [&counts](const auto& item) {
+    return std::pair(kMaxScanSums - counts.at(item.second.scope), item.second.used);
+  });
+  // With a lead of only one, two could take a place from each other for ever.
+  if (victim == held_.end() || counts.at(victim->second.scope) < counts[asker] + 2) return false;
+  held_.erase(victim);
+  return true;
 }
 
 void ScanSums::drop_unused_for(Duration time) {

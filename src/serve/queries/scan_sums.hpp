@@ -17,6 +17,8 @@ struct ScanSum {
   uint64_t version(size_t runs_of_scan) const;
   size_t bytes() const;
 
+  /// The key of the proposals that it is for.
+  std::string scope;
   std::vector<ScanRun> runs;
   /// Since when it has lacked some, if it does.
   std::optional<Instant> behind_since;
@@ -49,6 +51,8 @@ class ScanSums {
   void sweep();
 
  private:
+  /// Of the proposals that hold the most, unless the asker's hold about as many.
+  bool drop_one_of_greediest(const std::string& asker);
   void drop_unused_for(Duration time);
 
   Env& env_;
