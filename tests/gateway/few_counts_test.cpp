@@ -1,5 +1,6 @@
 // Curves that divide by few counts, over many draws of every count.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -325,30 +326,42 @@ TEST_F(FewCounts, LeaveARunOverItselfAtExactlyOne) {
   EXPECT_NEAR(curve.errors.at(0), 0, 1e-12);
 }
 
-TEST_F(FewCounts, InTheBinsOfAMonitorBiasNoTransmission) {
-  const auto spectrum = [](double along) { return 2 * (1 - along); };
-  const auto through = [&](double along) { return spectrum(along) * (0.9 - 0.3 * along); };
-  const auto times = [](double counts, auto shape) {
-    return [=](double along) { return counts * shape(along); };
-  };
-  const Recipe recipe =
-      parse_recipe({{"incident", "before"}, {"transmitted", "after"}, {"empty_beam", 2U}});
-  for (const double in_bin : {0.2, 0.5, 5.0, 50.0}) {
-    for (const bool is_own : {true, false}) {
-      SCOPED_TRACE(fmt::format("{} counts in a bin, own transmission: {}", in_bin, is_own));
-      expect_fair(1e4 / (0.8 * 500 * kMonitorBins * kSolidAngle), 1000, [&] {
-        const auto monitors = [&](RunId run, auto behind) {
-          return MonitorPair{monitor(run, kBefore, times(500, spectrum)),
-                             monitor(run, kAfter, times(in_bin, behind))};
-        };
-        const MonitorPair own = monitors(1, through);
-        const Counted& flux = is_own ? own.after : own.before;
-        Measurement one{per(flux, bank(1, 1e4)), flux, {}, kBefore};
-        if (!is_own) one.transmission = monitors(3, through);
-        return Ingredients{.recipe = recipe, .sample = {one}, .empty_beam = monitors(2, spectrum)};
-      });
-    }
+class FewCountsInAMonitorsBins : public FewCounts {
+ protected:
+  void expect_fair_transmission(double in_bin, bool is_own) {
+    SCOPED_TRACE(fmt::format("{} counts in a bin, own transmission: {}", in_bin, is_own));
+    const auto spectrum = [](double along) { return 2 * (1 - along); };
+    const auto through = [&](double along) { return spectrum(along) * (0.9 - 0.3 * along); };
+    const auto times = [](double counts, auto shape) {
+      return [=](double along) { return counts * shape(along); };
+    };
+    const Recipe recipe =
+        parse_recipe({{"incident", "before"}, {"transmitted", "after"}, {"empty_beam", 2U}});
+    expect_fair(1e4 / (0.8 * 500 * kMonitorBins * kSolidAngle), 1000, [&] {
+      const auto monitors = [&](RunId run, auto behind) {
+        return MonitorPair{monitor(run, kBefore, times(500, spectrum)),
+                           monitor(run, kAfter, times(in_bin, behind))};
+      };
+      const MonitorPair own = monitors(1, through);
+      const Counted& flux = is_own ? own.after : own.before;
+      Measurement one{per(flux, bank(1, 1e4)), flux, {}, kBefore};
+      if (!is_own) one.transmission = monitors(3, through);
+      return Ingredients{.recipe = recipe, .sample = {one}, .empty_beam = monitors(2, spectrum)};
+    });
   }
+};
+
+TEST_F(FewCountsInAMonitorsBins, BiasNoTransmission) {
+  for (const double in_bin : {0.2, 0.5, 5.0, 50.0}) {
+    for (const bool is_own : {true, false}) expect_fair_transmission(in_bin, is_own);
+  }
+}
+
+TEST_F(FewCountsInAMonitorsBins, OpenBugGiveTheTrueErrorThoughTheyAreTwentyInAll) {
+  const auto both = [&] {
+    for (const bool is_own : {true, false}) expect_fair_transmission(0.1, is_own);
+  };
+  EXPECT_NONFATAL_FAILURE(both(), "variances / squares");
 }
 
 }  // namespace
