@@ -82,9 +82,12 @@ struct HotBankPlan {
   size_t stripes = 0;
   /// Of all that is relayed: the hot bank's largest stripe, and a little of the other banks.
   double most_by_one_relay = 0;
+  /// In place of the host with the fullest port.
+  bool loses_busiest_relay = false;
 
   friend std::ostream& operator<<(std::ostream& out, const HotBankPlan& plan) {
-    return out << plan.hosts << " hosts " << plan.nodes << " nodes";
+    return out << plan.hosts << " hosts " << plan.nodes << " nodes"
+               << (plan.loses_busiest_relay ? " less a relay" : "");
   }
 };
 
@@ -133,7 +136,10 @@ TEST_P(AHotBankWithTwoCopies, CrossesTwiceToHostsOfItsOwnAndIsCountedExactlyThou
   EXPECT_EQ(keepers, 2 * plan.stripes);
   // One stripe would have a relay that carries 1.6 times all that is relayed.
   EXPECT_LT(by_bytes.begin()->first, relayed * 1.05);
-  facility.strike(by_bytes.begin()->second, Fault::kPowerLoss, 1s);
+  const auto relay = std::ranges::max_element(
+      facility.hosts(), {}, [](auto& host) { return host.second.sent[pieces::Put::kType].bytes; });
+  facility.strike(plan.loses_busiest_relay ? relay->first : by_bytes.begin()->second,
+                  Fault::kPowerLoss, 1s);
   ASSERT_TRUE(facility.finish(10s));
   EXPECT_EQ(facility.arrivals().size(), 20U);
   EXPECT_EQ(facility.miscounted(), 0U);
@@ -141,6 +147,7 @@ TEST_P(AHotBankWithTwoCopies, CrossesTwiceToHostsOfItsOwnAndIsCountedExactlyThou
 
 INSTANTIATE_TEST_SUITE_P(, AHotBankWithTwoCopies,
                          testing::Values(HotBankPlan{8, 32, 2, 0.47}, HotBankPlan{8, 40, 3, 0.38},
+                                         HotBankPlan{8, 40, 3, 0.38, true},
                                          HotBankPlan{16, 16, 2, 0.47},
                                          HotBankPlan{16, 40, 2, 0.5}));
 
