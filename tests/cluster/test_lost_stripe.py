@@ -68,8 +68,9 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts,
     wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")
 
 
-def test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file(loopback_hosts):
-    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+def with_a_log_node_in_one_file(hosts):
+    """Returns the new host's `up`. Only it and host 9 know of its log node."""
+    cluster = hosts.cluster
     hosts.describe_as_one_list((1, 2, 9))
     hosts.start_all(1, 2)
     hosts.says("Nothing is wrong")
@@ -79,6 +80,18 @@ def test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file(loopb
     cluster.run("reload")
     lost = [cluster.process(name=name, state="running") for name in ("log-2", "log-3")]
     assert [one["host"] for one in lost] == [f"{hosts.stem}9", f"{hosts.stem}4"]
+    return new
+
+
+def writers_of_open_streams(cluster, *options):
+    """Empty while etcd does not answer."""
+    listed = cluster.run("log", "list", *options, check=False).stdout
+    return dict(re.findall(r"(\S+): open, writer (\d+)", listed))
+
+
+def test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    new = with_a_log_node_in_one_file(hosts)
 
     def one_quorum_has_both():
         cluster.generate(0.2)
@@ -110,3 +123,33 @@ def test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file(loopb
     cluster.run("archive", "write-off", "small", "--yes", *survivor)
     assert "gave up log-3" in cluster.run("log", "list", *survivor).stdout
     wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")
+
+
+def test_streams_leave_a_lost_log_node_in_no_file_and_then_need_no_order(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    new = with_a_log_node_in_one_file(hosts)
+
+    def streams_on_it():
+        cluster.generate(1, rate="1M")
+        return re.findall(r"log-3.*\n(?!  from)", cluster.run("log", "list").stdout)
+
+    writers = cluster.roll_call(roles=("root", "ingest"))
+    with cluster.paused(*(one for one in writers if one["host"] != f"{hosts.stem}9")):
+        wait_for(streams_on_it, "a stream on the new log node")
+        new.stop()
+        wait_for(lambda: not streams_on_it(), "every stream to leave it")
+        cluster.generate(1, rate="1M")
+        before = wait_for(lambda: writers_of_open_streams(cluster), "the streams' writers")
+        cluster.up.stop()
+
+    hosts.describe_as_one_list((1, 2, 5))
+    hosts.ups[5] = hosts.start(5)
+    wait_for(lambda: hosts.ups[5].lines, "the replacement")
+    survivor = ("--cluster", hosts.data(1) / "client.toml")
+    cluster.run("reload", "--all", *survivor)
+
+    def opened_again():
+        now = writers_of_open_streams(cluster, *survivor)
+        return all(now.get(stream, writer) != writer for stream, writer in before.items())
+
+    wait_for(opened_again, "every stream to have a new writer")
