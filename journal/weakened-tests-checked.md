@@ -144,3 +144,34 @@ Two models that had written none of the code compared old and new tests by readi
 | Three tests of processor time | Their loads and limits are the same, but they have left CI, and two now run alone. |
 
 One change came later, and nobody else has checked it. The page's test of a curve now expects 100/101 for 1, as the process tests of curves do.
+
+## A fifth check, of the changes from 86638c3c to 37aaddae
+
+A model that had made none of these changes read every line of a test that was changed or removed. No seed had changed.
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| The transmission's case of 0.1 counts a bin, in 4550d297 | **Weaker, and not justified.** It was moved to 0.2 when it failed. | It is back, as [an open bug](bugs/weak-transmission-understates-its-error.md). |
+| `test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported`, in 48437af2 | **Weaker**, though unchanged. Its write-off now also frees streams that never left the lost log node. `TwoLossesTest` asks that only of one simulated writer with five entries. | `test_streams_leave_a_lost_log_node_in_no_file_and_then_need_no_order` asks it of every real stream. It waits for them, since no promise covers two losses in one quorum. |
+| `AHotBankWithTwoCopies`, in 4013c816 | Its limits are stricter, but **one fault had changed**. With 40 nodes the old test struck the busiest relay. The new one struck the fullest port, which is another host. | Both are struck now, and both pass. |
+| A reference of 40 over a background of 30, in ead6d6f0 | Justified. The expected failure asked for unbiased values in most draws, which [no estimator gave](dividing-by-few-counts.md). The manual now promises no value and a note. The new tests ask for values in 98% of strong cells. They do not judge the bias where under 1% of cells have a value, or 5% of lone ones. | We counted the empty cells of all the examples' curves. Only the diffractometer's lost any: 10 of 3,000, next to 475 that had no value anyway. |
+| The storms' series under ASan, in bfb560bc | As strict. The filter leaves out just the two suites that had skipped themselves. | |
+| The simulator's ports, in 4f0eb9e6 | **Kinder, and measured, but only for BBR.** See below. | |
+| `test_a_replay_has_its_rate_though_the_band_has_a_motor`, seed 11 of `test_backlog.py` | Stricter. They must now pass. | |
+| The rest | As strict. They follow new names, or gain cases. | |
+
+### What the simulator's new ports hide
+
+The short queue is what [the rig measured](port-turns-and-allowance.md), on machines that use BBR. Halvard keeps the system's choice, and Linux's default is CUBIC, which fills a port's buffer. No test has such a queue any more.
+So we undid that one commit, and ran `backlog_main SEED --seconds 4 --during 0.5`. Seeds 57 and 91 were new. Each cell is the seconds until frames are live, of at most 25:
+
+| | seed 0 | 2 | 11 | 57 | 91 |
+| --- | --- | --- | --- | --- | --- |
+| 86638c3c, with the old ports | 22.2 | no | no | no | no |
+| 0c689820, with the old ports | 11.7 | no | 13.3 | 21.2 | no |
+| 0c689820, with the new ports | 4.7 | no | 7.1 | no | 10.2 |
+
+The product's changes gain by themselves: three seeds of five catch up, where one did, and both that must pass do so on the old ports too. The new ports about halve those two times, so the first and last rows must not be compared as the product's gain.
+**Two seeds of five never catch up on either kind of port.**
+
+We also ran 29 tests of full ports and backlogs on the old ports, with the two narrow series of storms. All that existed before passed. One new case of `FiveHosts` failed: it was live in time, but fetched 17.3% of its pieces' bytes, against a limit of a sixth.
