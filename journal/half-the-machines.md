@@ -35,3 +35,6 @@ In the first run the viewers had not ended 18 s after the load, so they left no 
 2. At the end, once: how do the release, this program and the probe compare on 48 hosts, on 16 and on 8? The first takes 48 hosts and twelve clients, of which 32 then serve for the other two.
 
 The rig cannot answer either, for the reasons above.
+
+The runs on 48 hosts left a third question: why were more windows late before ingest than with the release? It may be the two copies, or a slow machine's round trips may pass for a full port, which holds the remedies back.
+Four instruments on 16 hosts load each as much, so two such clusters will do. They run this program, the same with three copies, and the same with ports that always have room.
