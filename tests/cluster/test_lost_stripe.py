@@ -120,6 +120,12 @@ def test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file(loopb
     assert f"a log node that {hosts.stem}2 knows of may still have" in refused.stderr
     assert "gave up" not in cluster.run("log", "list", *survivor).stdout
 
+    with cluster.paused(*cluster.roll_call(*survivor, roles=("etcd",))):
+        checking = cluster.spawn("archive", "check", "small", *survivor)
+        time.sleep(3)
+    checking.failure()
+    assert any("cannot be opened without log-3" in line for _, line in checking.lines)
+
     cluster.run("archive", "write-off", "small", "--yes", *survivor)
     assert "gave up log-3" in cluster.run("log", "list", *survivor).stdout
     wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")

@@ -27,7 +27,11 @@ def mounts(archives):
 
 
 def total(cluster, role, metric):
-    return sum(one["metrics"][metric] for one in cluster.status(role, metrics=True))
+    def from_all():
+        found = [one["metrics"].get(metric) for one in cluster.status(role, metrics=True)]
+        return None not in found and found
+
+    return sum(wait_for(from_all, f"every {role} to answer"))
 
 
 # Small batches are saved in their source's stream, and large ones as pieces.

@@ -20,10 +20,11 @@ constexpr Duration kHostPatience = 10s;
 constexpr Duration kRecoveryLimit = 30s;
 constexpr Duration kReadChainsEvery = 250ms;
 
-std::optional<std::vector<MetaValue>> list_chains(shell::RealEnv& env, const std::string& prefix) {
+std::optional<std::vector<MetaValue>> list_chains(shell::RealEnv& env, const std::string& prefix,
+                                                  decltype(&MetaStore::list) list) {
   std::optional<std::vector<MetaValue>> values;
   const Pending call =
-      env.meta().list(log::chain_key(prefix), [&](auto found) { values = std::move(found); });
+      (env.meta().*list)(log::chain_key(prefix), [&](auto found) { values = std::move(found); });
   env.run_until([&] { return !call.waiting(); }, kEtcdLimit);
   return values;
 }
@@ -37,7 +38,7 @@ log::Chain chain_in(const MetaValue& value) {
 }  // namespace
 
 std::vector<log::Chain> read_chains(shell::RealEnv& env) {
-  const std::optional<std::vector<MetaValue>> values = list_chains(env, "");
+  const std::optional<std::vector<MetaValue>> values = list_chains(env, "", &MetaStore::list);
   if (!values) throw Error("etcd does not answer");
   std::vector<log::Chain> chains;
   std::ranges::transform(*values, std::back_inserter(chains), chain_in);
@@ -65,12 +66,19 @@ StuckRecoveries::StuckRecoveries(shell::RealEnv& env, const cluster::Cluster& cl
       cluster_(cluster),
       known_logs_(cluster.facility.addresses("log")),
       prefix_(instrument + "/") {
-  chains_ = current().value_or(std::vector<log::Chain>());
+  std::optional<std::vector<log::Chain>> found = current();
+  for (const Instant start = env_.now(); !found && env_.now() - start < kEtcdLimit;) {
+    env_.run_for(kReadChainsEvery);
+    found = current();
+  }
+  is_known_ = found.has_value();
+  chains_ = found.value_or(std::vector<log::Chain>());
   watch(kStuckAfter);
 }
 
 std::optional<std::vector<log::Chain>> StuckRecoveries::current() const {
-  const std::optional<std::vector<MetaValue>> values = list_chains(env_, prefix_);
+  // A member that has just replaced a lost host's may have no chains yet.
+  const auto values = list_chains(env_, prefix_, &MetaStore::list_latest);
   if (!values) return std::nullopt;
   std::vector<log::Chain> found;
   for (const MetaValue& value : *values) {
@@ -113,6 +121,8 @@ std::string StuckRecoveries::doubt() const {
 }
 
 void StuckRecoveries::print() const {
+  if (!is_known_)
+    fmt::print("etcd does not answer, so it is not known whether a stream waits for a log node.\n");
   for (const log::Chain& chain : chains_) {
     fmt::print(
         "{} cannot be opened without {}, which is not in the facility file. Its last saved "

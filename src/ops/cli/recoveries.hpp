@@ -22,7 +22,8 @@ bool record_order(shell::RealEnv& env, const log::Chain& chain, const log::Recov
 /// facility file.
 class StuckRecoveries {
  public:
-  /// If there seem to be any, it watches them for some seconds. Without etcd it finds none.
+  /// If there seem to be any, it watches them for some seconds. Without etcd it finds none, and
+  /// `print` says so.
   StuckRecoveries(shell::RealEnv& env, const cluster::Cluster& cluster,
                   const std::string& instrument);
 
@@ -44,6 +45,7 @@ class StuckRecoveries {
   std::vector<Address> known_logs_;
   std::string prefix_;
   std::vector<log::Chain> chains_;
+  bool is_known_ = false;
 };
 
 }  // namespace halvard::cli
