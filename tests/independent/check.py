@@ -120,7 +120,7 @@ def strike_for(seconds, faults, cards, record, newcomers):
     def fresh_deck():
         groups = {"disks": faults.disk_cards, "gaps": faults.gap_cards}
         groups.update(processes=faults.process_cards, links=faults.link_cards)
-        groups.update(handovers=faults.handover_cards)
+        groups.update(handovers=faults.handover_cards, power=faults.power_cards)
         chosen = [groups[c]() if c in groups else [tuple(c.split(":"))] for c in reversed(cards)]
         return [card for group in chosen for card in group] or faults.deck()
 
@@ -202,7 +202,8 @@ def record_in(folder, options, layout):
         settings = tomllib.loads("\n".join(options.set))
         options.config = folder / "description.toml"
         options.config.write_text(options.text)
-        cluster = Cluster(options.program, options.config, folder, options.spread, **settings)
+        hosts = options.spread, options.hosts
+        cluster = Cluster(options.program, options.config, folder, *hosts, **settings)
     try:
         if cluster.hosts and re.search("disks|foreign|cloned", str(options.faults or "disks")):
             cluster.make_wrong_disks(layout.name, options.config)
@@ -212,6 +213,9 @@ def record_in(folder, options, layout):
         cluster.stop()
     if not options.outside:
         recount_with_everything_stopped(cluster, layout, record)
+        record["errors"] += cluster.broken_invariants()
+        for disk in cluster.disks.values():
+            disk.unmount()
     return record
 
 
@@ -222,6 +226,8 @@ def is_sound(record, truth):
     print(f"{events} events, {len(record['faults'])} faults, {len(record['runs'])} runs,", end=" ")
     print(f"{len(record['frames'])} frames ({partial} partial),", end=" ")
     print(f"{len(record['pictures'])} pictures, median wait {np.median(waits) * 1000:.0f} ms")
+    if record["piece_bytes"]:
+        print(f"log nodes got {record['piece_bytes'] / 1e6:.0f} MB as pieces before any fault")
     for _, sentence in sorted(judge.costs_of_single_failures(record, truth))[-3:]:
         print(sentence)
     print(*freshness.summary(record), sep="\n")
@@ -247,10 +253,11 @@ def main():
         "--faults",
         nargs="+",
         default=[],
-        help="only these: pause:root:60, or disks, gaps, handovers, links, processes",
+        help="only these: pause:root:60, or disks, gaps, handovers, links, power, processes",
     )
     add("--no-mergers", action="store_true", help="leave them out of the description")
     add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
+    add("--hosts", type=int, default=0, help="as --spread, with one list of so many hosts")
     add("--outside", type=Path, metavar="CLIENT.TOML", help="a cluster that you run and strike")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="in the [cluster] table")
     add("--unjudged", action="store_true", help="only keep the record, for --record")
@@ -261,6 +268,9 @@ def main():
     options = parser.parse_args()
     if options.outside and not options.seconds:
         parser.error("--outside needs --seconds")
+    if options.hosts and not options.faults:
+        parser.error("--hosts needs --faults")
+    options.spread |= bool(options.hosts)
     if options.spread:
         network.leave_the_machines_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is stopped

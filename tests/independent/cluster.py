@@ -12,6 +12,7 @@ import tomllib
 from pathlib import Path
 
 from eras import with_eras
+from loop_disk import LoopDisk
 from network import Network
 
 
@@ -62,15 +63,24 @@ def toml_table(name, entries):
 
 
 class Cluster:
-    """On one host, which is called None, or with `spread` on many."""
+    """On one host, which is called None, or with `spread` on many. With `listed`, that many
+    hosts are in one list, each on a disk of its own, and Halvard places the roles."""
 
-    def __init__(self, program, config, folder, spread=False, **overrides):
+    def __init__(self, program, config, folder, spread=False, listed=0, **overrides):
         self.config, self.folder = folder / "facility.toml", folder
         self.program = str(shutil.copy(program, folder / "halvard"))  # which an upgrade replaces
         text = config.read_text()
         self.settings = {"logs": 3, **tomllib.loads(text).get("cluster", {}), **overrides}
         self.hosts, self.network, tables = [None], None, toml_table("cluster", self.settings)
-        if spread:
+        self.disks = {}
+        if listed:
+            self.hosts = [f"10.9.0.{number + 1}" for number in range(listed)]
+            self.network = Network(self.hosts)
+            self.disks = {host: LoopDisk(self.data_of(host)) for host in self.hosts}
+            entries = {k: v for k, v in self.settings.items() if k not in ("logs", "archivers")}
+            entries.update(hosts=self.hosts, credentials="credentials")
+            tables, self.settings["logs"] = toml_table("cluster", entries), listed
+        elif spread:
             processes = tomllib.loads(text)["instrument"][0]["processes"]
             roles = spread_over_hosts(self.settings, processes.get("mergers"))
             self.hosts = list(dict.fromkeys(host for hosts in roles.values() for host in hosts))
@@ -78,6 +88,8 @@ class Cluster:
             tables += 'credentials = "credentials"\n' + toml_table("cluster.hosts", roles)
         self.config.write_text(tables + text[text.index("[[instrument]]") :])
         self.client_file = self.data_of(self.hosts[0]) / "client.toml"
+        if listed:  # any host's disk may be lost
+            self.client_file = folder / "client.toml"
         self.environment = {**os.environ, "HALVARD_CLUSTER": str(self.client_file)}
         self.environment["HALVARD_DISK_FAULTS"] = "1"
         self.errors = (folder / "stderr.txt").open("a")
@@ -117,6 +129,12 @@ class Cluster:
             self.ready = next((r for r in self.ups[host].stdout if r.startswith(b"ready")), None)
             if not self.ready:
                 raise RuntimeError(f"halvard up did not become ready: see {self.errors.name}")
+        if self.disks and not self.client_file.exists():
+            first = self.data_of(self.hosts[0]) / "client.toml"
+            self.environment["HALVARD_CLUSTER"] = str(first)
+            if not wait_until(lambda: "Nothing is wrong" in self.run("status").stdout, 90):
+                raise RuntimeError(f"the hosts did not agree: {self.run('status').stdout}")
+            self.environment["HALVARD_CLUSTER"] = str(shutil.copy(first, self.client_file))
 
     def play_a_run(self, name):
         self.start()
@@ -147,6 +165,12 @@ class Cluster:
 
     def archives(self):
         return sorted(path for host in self.hosts for path in self.data_of(host).glob("archiver-*"))
+
+    def broken_invariants(self):
+        """A process that breaks one is restarted, so only its log tells."""
+        logs = [self.errors.name, *self.folder.glob("*/logs/*")]
+        search = ["grep", "-aE", "broken invariant|terminate called", *logs]
+        return subprocess.run(search, capture_output=True, text=True).stdout.splitlines()
 
     def watch(self, name, frames, *options):
         """Appends each frame, with its time of arrival, to `frames`."""

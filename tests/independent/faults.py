@@ -13,6 +13,7 @@ from gap_faults import GapFaults
 from handover_faults import HandoverFaults
 from link_faults import LinkFaults
 from operations import Operations
+from power_faults import PowerFaults
 from source_faults import SourceFaults
 
 from cluster import all_are, in_background, kernel_state, send_signal, wait_until
@@ -26,7 +27,14 @@ SMALL_LOG_GB = 0.2
 
 
 class Faults(
-    CopyFaults, DiskFaults, GapFaults, HandoverFaults, LinkFaults, Operations, SourceFaults
+    CopyFaults,
+    DiskFaults,
+    GapFaults,
+    HandoverFaults,
+    LinkFaults,
+    Operations,
+    PowerFaults,
+    SourceFaults,
 ):
     def __init__(self, cluster, layout, beam, operator, viewers, seed, longest_pause):
         self.cluster, self.beam, self.viewers = cluster, beam, viewers

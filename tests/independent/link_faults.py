@@ -18,7 +18,13 @@ class LinkFaults:
         if role == "clients":
             return CLIENTS
         pid = self.choose(role)[0]
-        return next(process["host"] for process in self.known if process["pid"] == pid)
+        host = next(process["host"] for process in self.known if process["pid"] == pid)
+        self.notes["victims"] += self.gateways_on([host]) if role != "gateway" else []
+        return host
+
+    def gateways_on(self, hosts):
+        """They are victims too, where a host has several roles."""
+        return [p["name"] for p in self.known if p["role"] == "gateway" and p["host"] in hosts]
 
     def others(self, *hosts):
         return [host for host in [CLIENTS, *self.cluster.hosts] if host not in hosts]

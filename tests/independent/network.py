@@ -19,7 +19,7 @@ MARK = "HALVARD_CHECK_HAS_OWN_NETWORK"
 def leave_the_machines_network():
     """Starts this program again in an empty namespace, which becomes the clients' host."""
     if MARK not in os.environ:
-        command = ["unshare", "--net", sys.executable, *sys.argv]
+        command = ["unshare", "--net", "--mount", sys.executable, *sys.argv]
         os.execvpe("unshare", command, {**os.environ, MARK: "1"})
 
 
