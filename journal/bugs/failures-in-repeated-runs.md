@@ -142,3 +142,8 @@ So a stall could restart all three at once, under a leader that had never change
 | `test_a_write_off_opens_the_streams_that_wait_for_a_log_node_in_no_file` | The write-off said that there was nothing to write off, while a stream waited. It asked etcd once, for a second, and took silence for no waiting stream. It also accepted a stale answer, and a member had just been replaced. Which of the two it met is not known. | It now asks for the latest state, for up to 10 s, and says so if etcd never answers. A new step of the test pauses etcd for 3 s, and failed before the fix. |
 | `test_a_removed_instruments_data_leaves_a_drained_host_and_fills_an_empty_one` | The test added up a metric of a log node that had not answered the status in time. | It asks again until all have. |
 | `test_a_host_whose_file_system_is_full_is_drained[snapshot]` | Before any fault, its generator could not join in 8 s. Each log node had waited over 20 s for a core and run for under 1, and two members of etcd did not answer. | Nothing. It was starved of cores. |
+
+## The page's test of a visitor's sign-on
+
+It required the old address once the visitor was signed in. But that address names another proposal's run as the newest, so the page rightly rewrites it when the list of runs comes. The test passed only if it looked before that.
+It now records the addresses that follow the provider's, and requires the old one among them.

@@ -42,9 +42,14 @@ test("a visitor signs in, runs a scan, and finds nothing of another proposal", a
   await follow(page, "Runs");
   await shows(page.locator("main"), "SECRET");
   const address = page.url();
+  // Run 1 is not this visitor's newest, so the page soon rewrites the address that it returns to.
+  let returns: string[] = [];
+  page.on("framenavigated", (frame) => {
+    returns = frame.url().startsWith(cluster.url) ? [...returns, frame.url()] : [];
+  });
   await signIn(page);
   await signedIn(page);
-  await eventually(() => assert.equal(page.url(), address));
+  await eventually(() => assert(returns.includes(address), returns.join(" ")));
 
   await follow(page, "Live");
   await shows(page.getByRole("note"), /Another proposal's run is going on.*proposals: 12\./);
