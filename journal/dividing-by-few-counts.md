@@ -108,7 +108,7 @@ The whole correction made the dip of 20 over a background 22% too high. The deep
 
 **A monitor.** A rate by a monitor with 1 count a slice was 58% low (worked out by hand), and goes by the same rule. Cells of one slice share that count, so the neighbours are taken along the slices' axis, and a curve without one is a lone cell.
 With 1 to 3 counts a slice, 3 in 100,000 slices or fewer keep a value. With 5, 7 and 10 it is 1%, 42% and 98%, and their bias is −2.3%, −0.4% and 0.0%.
-A transmission whose monitors have only 16 and 20 counts in all is unbiased to a tenth of its spread, but its stated error is 16% too small. With twice those counts it is 10%.
+A transmission whose monitors have only 16 and 20 counts in all is unbiased to a tenth of its spread, and its stated error is [6% too small](bugs/weak-transmission-understates-its-error.md).
 
 **A transmission.** A cell has no value if it takes its pools so unevenly that a threefold step within them could put it off by 3%. That is scaled down for pools under 15% wide, to nothing at 3%.
 My first limit, only pools over a quarter wide, left a cell beside such a step 22% low at 1 count a bin. The next weighed each pool by its measured transmission, and so chose the cells whose whole pools had come out high: they were 9 to 13% low,

@@ -203,7 +203,7 @@ def test_each_slice_and_each_filter_has_its_own_transmission(lab):
         assert curve.values[: len(cells)].tolist() == [level(behind) for behind in cells]
         assert "depends on the wavelength is taken from all pulses of 't'" in curve.notes[0]
     # The counts of the bank, of the monitor behind the sample, and of both in the empty beam.
-    below = 1 / 60 - 1 / 300 + 1 / 1200 + (1 / 300 + 1 / 600) * fair(600) ** 2
+    below = 1 / 60 + 1 / 1200 + 1 / 600
     relative = np.sqrt(1 / 120 + below) * fair(1 / below)
     assert curve.errors / curve.values == approx([relative])
     whole = lab.x.curve("q", **recipe)

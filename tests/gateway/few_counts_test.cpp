@@ -1,6 +1,5 @@
 // Curves that divide by few counts, over many draws of every count.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -357,11 +356,8 @@ TEST_F(FewCountsInAMonitorsBins, BiasNoTransmission) {
   }
 }
 
-TEST_F(FewCountsInAMonitorsBins, OpenBugGiveTheTrueErrorThoughTheyAreTwentyInAll) {
-  const auto both = [&] {
-    for (const bool is_own : {true, false}) expect_fair_transmission(0.1, is_own);
-  };
-  EXPECT_NONFATAL_FAILURE(both(), "variances / squares");
+TEST_F(FewCountsInAMonitorsBins, GiveTheTrueErrorThoughTheyAreTwentyInAll) {
+  for (const bool is_own : {true, false}) expect_fair_transmission(0.1, is_own);
 }
 
 }  // namespace

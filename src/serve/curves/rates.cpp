@@ -77,11 +77,11 @@ std::vector<Flux> by_own_transmission(const Measurement& one, const MonitorPair&
   for (const Stretch bins : stretches_of(one, empty_beam)) {
     Flux& flux = all.emplace_back(Flux{bins, &empty_beam.before, empty_before.first});
     if (const Uncertain below = empty_after.within(bins); below.value > 0) {
-      flux.factor = inputs.quotient(after.within(bins), below);
+      flux.factor = inputs.factor(after.within(bins), below);
     } else if (bins.counts_of(empty_beam.before) > 0) {
-      flux.factor = inputs.quotient(own_total, empty_total);
+      flux.factor = inputs.factor(own_total, empty_total);
     } else {
-      flux = {bins, &after.counted, after.first, inputs.quotient(before_total, empty_total)};
+      flux = {bins, &after.counted, after.first, inputs.factor(before_total, empty_total)};
     }
     flux.factor.multiply(beams);
   }
@@ -116,8 +116,8 @@ std::vector<Flux> by_other_runs_transmission(const Measurement& one, const Monit
       std::tie(after, before) = std::tie(totals[0], totals[1]);
     }
     Flux& flux = all.emplace_back(Flux{bins, &own.counted, own.first, beams});
-    flux.factor.multiply(inputs.quotient(after, empty_after));
-    flux.factor.multiply(inputs.quotient(empty_before, before));
+    flux.factor.multiply(inputs.factor(after, empty_after));
+    flux.factor.multiply(inputs.factor(empty_before, before));
   }
   return all;
 }
@@ -194,7 +194,7 @@ double Inputs::error_of(const Uncertain& value) const {
 }
 
 // Beale's estimator of a ratio. It leaves a part of a whole, and a number over itself, as they are.
-Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
+Uncertain Inputs::divide(Uncertain above, const Uncertain& below, double least_shrunk) const {
   const double squared = below.value * below.value;
   const double variance = covariance(below, below);
   // No whole number of counts is on this limit, so rounding decides nothing.
@@ -204,13 +204,20 @@ Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
   if (!is_few) return above;
   const double least = squared / (squared + variance);
   const double value = above.value * least + shared / (squared + variance);
-  // The first-order error is too large by the square of what the value was. That ends at about 4
-  // counts, or a divisor that is all noise would give no error.
-  constexpr double kLeastShrunk = 0.8;
   const double shrunk = above.value != 0 ? std::clamp(value / above.value, least, 1.0) : least;
-  above.scale(shrunk * std::max(shrunk, kLeastShrunk));
+  above.scale(shrunk * std::max(shrunk, least_shrunk));
   above.value = value;
   return above;
+}
+
+// The first-order error is too large by the square of what the value was. That ends at about 4
+// counts, or a divisor that is all noise would give no error.
+Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
+  return divide(std::move(above), below, 0.8);
+}
+
+Uncertain Inputs::factor(Uncertain above, const Uncertain& below) const {
+  return divide(std::move(above), below, 1);
 }
 
 size_t Inputs::of_counts(const Counted& counted) {

@@ -30,11 +30,15 @@ class Inputs {
   /// It is NaN unless `below` is above 0. The mean of 1 / n is more than 1 over the mean of n, and
   /// this takes that bias off: over independent counts, it divides by n + 1.
   Uncertain quotient(Uncertain above, const Uncertain& below) const;
+  /// A quotient that is to be part of a divisor. It keeps its whole relative error, since the last
+  /// division allows for few counts.
+  Uncertain factor(Uncertain above, const Uncertain& below) const;
   /// The sum of its terms that are doubts.
   double doubt_of(const Uncertain& value) const;
 
  private:
   size_t take(const std::string& what, const Counted& counted);
+  Uncertain divide(Uncertain above, const Uncertain& below, double least_shrunk) const;
 
   std::map<std::string, size_t> firsts_;
   std::vector<bool> is_doubt_;
