@@ -24,8 +24,8 @@ bool folds_stripe(const Layout& layout, const std::string& host, size_t stripe);
 
 /// One piece for each of the first so many stripes, or none if the batch goes inline. A usual batch
 /// is cut by the shares of its source's own stripes. A large one takes spare stripes too, so that a
-/// bank with most of the events loads no host much more than the others. A small one may be a single
-/// piece, which ingest then gives to the first shares alone.
+/// bank with most of the events loads no host much more than the others. A small one may be a
+/// single piece, which ingest then gives to the first shares alone.
 std::vector<PlannedPiece> plan_pieces(const Layout& layout, size_t bytes, uint32_t blocks,
                                       uint64_t phase);
 
