@@ -10,6 +10,7 @@ Each file here records one design decision: the problem, the options with their 
 
 ## Read these first
 
+- [Release 0.5.0: its targets, formats and last check](last-check.md)
 - [Barrier snapshots without a global rollback](snapshots-without-rollback.md)
 - [A log of our own](own-log.md)
 - [Sending events as pieces](pieces.md)

@@ -56,7 +56,7 @@ This was 86638c3c. The median host lost 20 to 30% of its cores, and the worst 50
 | A hot bank | 12.1, 11.2, 11.1, 13.2 | 218 |
 | Even, no fault | 1.9, 1.5, 3.0, 2.8 | 181 |
 
-When cores are short, the remedies still feed the overload: nodes fetched 53 MB/s in the earlier run that kept up. Pictures came up to 14 s after their frames.
+When cores are short, the remedies still feed the overload: nodes fetched 53 MB/s in the earlier run that kept up. Pictures came up to 15 s after their frames.
 
 ### Twelve instruments on 48 hosts
 
