@@ -241,6 +241,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The independent check on separate machines](independent-check-on-machines.md)
 - [The last check of upgrades, old data and the package](last-check-upgrades.md)
 - [The last check of 0.5.0: the promises](last-check-promises.md)
+- [The last check of 0.5.0: speed](last-check-speed.md)
 - [What the storms missed](what-storms-missed.md)
 - [Faults that other live systems have had](faults-of-other-systems.md)
 - [Tests that could hide a bug](tests-that-hid-bugs.md)

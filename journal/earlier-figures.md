@@ -373,3 +373,86 @@ In the row `faults` of the same alternating runs, the reference instrument took 
 Four instruments on separate machines ran at 10176984 against 14da856, twelve at f0e59404, their recounts at 6e8610e, and power losses at d0987bbf. `backlog` and `silence` ran at 19ea79ca, and `backlog` in packets at f0e59404.
 At 14da856, `backlog` took 3.1, 3.0 and 3.6 s, at 235, 236 and 200 M events/s. The hour unattended ran at 41f3fb4b, `files` at d7c66ee0 and `loop` at 2be1df57.
 `reduce` ran at 19ea79ca on a disk and at 10176984 in memory, and `examples` at e7892614. The other systems ran against 19ea79ca and the baseline 667a9c75.
+
+## One machine at db8c5d2a and before
+
+These stood in the manual until [the last check of 0.5.0](last-check-speed.md). Their disks had not slowed down.
+
+Each cell lists its runs. The journal sets them beside those of release 0.4.0, which sends and writes more bytes, and is slower on narrow ports. It has [`whole` and the ports](write-path-against-the-release.md), and [the rest](two-copies-against-the-release.md), which are of a somewhat earlier build.
+
+### Without faults
+
+These are rows of `tools/speed_rows.py`, with a new seed for each run. `whole` lasted 8 s, so its p99 is its worst window, and `facility-full` lasted 6 s.
+
+| measure | row | figure | target |
+| --- | --- | --- | --- |
+| One instrument at 40 M events/s in whole pulses: cores | `whole` | **2.3, 2.2, 2.6** | 1.5 |
+| Its p99, ms | | 21, 14, 38 | |
+| Its bytes written for each event | | **7.4, 7.3, 7.4** | 7.2 |
+| Twelve instruments at 40 M events/s each, in memory, which do not keep up: p99, s | `facility-full` | **7.9, 6.4** | 0.1 |
+| Their cores | | **19, 18** | 16 |
+
+The next figures are still those of release 0.4.0, from runs of 15 s. A generator that was [slow to send a backlog](bugs/one-heap-slows-the-generator.md) may have worsened the rows marked †.
+
+| measure | row | figure | target |
+| --- | --- | --- | --- |
+| Twelve instruments at 4 M events/s in packets, with 150 viewers: the worst one's p99, ms | `facility` | 32, **236,** 37 | 50 |
+| Their cores | | **9.2, 10.4, 9.8** | 8 |
+| Their bytes written for each event | | **20.4, 19.9, 19.5** | 9 |
+| One instrument at 40 M events/s in memory: cores with packets of 1,000 events, over those with whole pulses | `packets-1000`, `whole-in-memory` | 1.05, 1.07, 1.02 | 1.25 |
+| That ratio for the p99 | | 1.19, 1.16, 1.09 | 1.25 |
+| One instrument at 120 M events/s: p99, ms † | `rate` | **850, 1,394,** 91 | 100 |
+| 12 M pixels at 100 M events/s, in memory: from a window's close to its picture, p99, ms † | `large` | 93, 94, 93 | 100 |
+| Eleven instruments' worst p99, while the twelfth takes 120 M events/s on the same disk † | `flood` | **234 ms, or 8.7 times that without it** | 1.2 × |
+
+The twelve instruments, and the one at 120 M events/s, write about as fast as that disk can. In their slow runs, a bare writer beside them had a p99 of 31 to 79 ms, against 6 to 13 in the others.
+
+### With faults
+
+In the row `faults`, the reference instrument took 40 M events/s of uneven traffic in packets for 20 s, with 150 viewers, while a process was killed or paused every 5 s.
+
+| measure | figure |
+| --- | --- |
+| Wait p50, ms | 16, 16 |
+| Wait p99, ms | 27, 37 |
+| Longest wait, ms | 43, 45 |
+| A bare writer's longest wait for the same disk, ms | 7, 10 |
+| From a window's close to its picture, p99, ms | 42, 64 |
+| Cores | 2.8, 2.9 |
+
+The target is a p99 of 50 ms on a disk that has slowed down, which this one had not. Runs of the full 45 s have been made only with release 0.4.0, whose p99 was 24, **52 and 53 ms**.
+
+### With narrow ports
+
+Here eight hosts were network namespaces with ports of a set speed, as in [the rig](../docs/internals/benchmarking.md#the-rig), with TLS and the data in memory.
+The reference instrument took 40 M events/s in packets for 19 s, with 13 viewers, while one host was paused for 2 s in every 5. The first 4 s are left out.
+
+| each host's port | p99, ms | target | bytes on the network for each event |
+| --- | --- | --- | --- |
+| 2,000 Mbit/s | 65, 74, 66 | 75 ms, and 8 bytes | **9.3 to 9.5** |
+| The same, while another host stands still for 30 ms in every 60 | 61, **101,** 90 | 100 ms | 10.0 to 10.4 |
+| 800 Mbit/s | 86, 84, 73 | 120 ms | 9.3 |
+| The same, with 80% of the events in one bank, which changes every 3 s | **275, 175, 247** | 150 ms | 9.2 to 9.3 |
+| 600 Mbit/s | **1,454,** 87, **2,098** | 250 ms | 9.1 to 10.7 |
+
+`tools/facility_test rig --seconds 19 --faults pause,cut,kill --port 800` also cuts hosts off and kills them. In two runs, the p99 to the picture was 137 and 199 ms.
+One window took over 250 ms, and lost most of that before ingest.
+
+### How far to trust these figures
+
+- **The longest waits are noisy.** The p99 of 150 windows is about the second worst of them, and a run meets only three or four of the possible faults.
+- **The host is shared.** It held back most during the last run of each row.
+- **The disk matters.** Such virtual disks [slow down sharply](log-footprint.md) once about 13 GB have been written. Test your own with a long `halvard bench quiet`.
+- **The sources' work is left out.** The generator takes about 0.9 cores, and sorts each batch before its pulse is due. A real source would add an estimated 0.2 to 1 ms to the wait.
+
+### Other systems
+
+These ran alternately on one machine, at 40 M events/s with no faults, for 10 s (Flink), 6 s (NATS) and 12 s (`halvard bench cores --seconds 12`). Each cell has the median of three
+runs, with the worst in brackets. Flink has no log here, and NATS does not sync, so the fair rival is the two together. The host held back 0.9 cores in the first round.
+
+| | p50, ms | p99, ms | cores | stop under one fault, on another machine |
+| --- | --- | --- | --- | --- |
+| Flink 2.1 with a parallelism of 200, from window to frame | 15 | 27 (27) | 6.2 (6.2) | 1.0 to 1.8 s |
+| NATS JetStream 2.9, to the acknowledgement | 7 | 19 (21) | 4.1 (4.2) | 2.3 to 7.9 s |
+| Halvard's [baseline](baseline.md), doing both, in whole pulses | 20 | 44 (128) | 3.9 (4.5) | |
+| Halvard, doing both, in packets | 13 | 16 (18) | 2.4 (2.6) | |
