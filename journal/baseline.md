@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `667a9c7537ffc7069664477bb38f64d86153972c`: the first on which `.ci/run` was
+The baseline is commit `667a9c7537ffc7069664477bb38f64d86153972c`: the first on which `.ci/run` was
 seen to pass as a whole. It took 13.5 minutes on 32 cores, with a partly warm compiler cache and other work
 on the machine.
 

@@ -26,8 +26,17 @@ Those ran on e4e4cf48, but for the scripts. The fixes after it are to curves, sc
 | [Twelve instruments on 48 machines](half-the-machines.md#the-answers), with faults and a hot bank: the worst p99 to the picture | 200 ms | 11.6 s. With pauses alone, 0.5 to 5.5 s. | Missed |
 | Four on 8 | 250 and 500 ms | 3.5 to 24 s, on machines where the probe never caught up. It was 0.4 and 1 s on quieter ones. | Missed |
 | On 48 with no fault: the longest wait | 250 ms | 1,640 ms | Missed |
-ROWS
-| `facility-full` | Keeps up | [5.7 s behind](twelve-at-the-full-rate.md), with 30 of 32 cores busy | Missed |
+| [The rig](last-check-speed.md), with pauses: p99; the start | 75 ms; 100 | 64 to 70; 53 to 78. The release had 71 to 81. | Met |
+| Its bytes an event | 8.0 | 9.3 to 9.4, and 12 in the release | Missed |
+| At 800 Mbit/s | 120 ms | 97 to 109. The release had 110 to 714. | Met |
+| That with a hot bank | 150 ms | 95 to 592. The release had 147 to 544. | Missed |
+| [With a slow host](write-path-against-the-release.md), on an earlier build | 100 ms | 61 to 101 | Missed in one run of three |
+| At 600 Mbit/s | 250 ms | 151 to 2,281. The release had 3,055 to 3,696. | Missed |
+| `faults` on a slowed disk | 50 ms | 96 to 2,774. The release had 243 to 979. | Missed |
+| `whole`: cores; bytes written | 1.5; 7.2 | 2.3 to 2.6; 7.3. The release had 2.6 to 3.6; 10.5. | Missed |
+| `facility` on that disk: p99; bytes written | 100 ms; 9 | 15 to 26 s; 25 to 29. The release had 14 to 24 s; 22 to 26. | Missed |
+| The main job beside Flink and NATS, which each do half of it | Twice as good | 2.3 cores and a p99 of 19 ms, against 6.1 and 23, and 4.3 and 24 | Met against the two together |
+| `facility-full` | Keeps up | [5.7 to 7.9 s behind](twelve-at-the-full-rate.md), with 30 of 32 cores busy | Missed |
 | A Python source of a narrow strip | 160 M events/s | [182 and 192](large-batches.md), or 71 and 83 on a starved machine | Met |
 | A leader that fails beside a slow standby | 250 ms | 1.7 s, in simulation | Missed |
 | Folding on landing | | | Not begun |
