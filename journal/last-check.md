@@ -9,7 +9,7 @@ This sets each target of the release beside what was reached. [Known issues](../
 | check | result |
 | --- | --- |
 | [Clients' records against the promises](last-check-promises.md) | 2.55 billion events and 200 faults, with 34 real losses of power, and no wrong count. Ten runs of 17 missed a time limit on a crowded machine. |
-| The scripts of all earlier bugs | BUGS |
+| The scripts of all earlier bugs | 286 of 298 pass. Six are known not to, and [four assume that the Kafka bridge guesses](kafka-scripts-that-assumed-guessing.md). One lost a race in its own set-up on the crowded machine. **One still shows [its bug](bugs/source-stays-with-a-choked-ingest.md),** though less. Their controls were not run. |
 | The small cases with known values | 72 of 75. The other three expect a silent Kafka producer to close pulses, and pass once they are adapted. |
 | The long simulations | No failure in 2,090 storms and 1,500 seeds of the log and of pieces. |
 | [The upgrade from 0.4.0, back, again and raised](last-check-upgrades.md) | Exact in eight trials. Each had a frame over 250 ms, on a busy machine. |
@@ -17,7 +17,7 @@ This sets each target of the release beside what was reached. [Known issues](../
 | A clean clone, and the package | The demo ran, and the unpacked package counted the main job exactly. It was not installed as a service. |
 | [The main job against 0.4.0, the baseline and the peers](last-check-speed.md) | See below. |
 
-Those ran on e4e4cf48, but for the scripts. The fixes after it are to curves, scans' sums, supplements, replays and the write-off, and none is on the events' path.
+The scripts ran after the last fix, and the others on e4e4cf48. The fixes after it are to curves, scans' sums, supplements, replays and the write-off, and none is on the events' path.
 
 ## The write path
 

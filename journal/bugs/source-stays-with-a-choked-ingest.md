@@ -11,3 +11,6 @@
 **Rejected.** Counting only sentences that are new within one wait would have been one more rule, and with 480 log nodes there are enough new ones for minutes.
 
 **Test.** `Failover.AnIngestThatSavesNothingIsLeftWhateverItSaysOfItsTries`. `SlowSyncs` holds the other side.
+
+**What stays (open).** In the last check of 0.5.0, that test of nine hosts waited 3.1, 8.7, 8.3, 5.9, 4.3 and 8.5 s, where it allows 7.5. The last three were on a machine that had grown quiet, so load alone does not explain it.
+It was not traced. The limit that doubles is the first suspect, since a source may be sent back to the same ingest.
